@@ -3,8 +3,9 @@
 
 tests = test-release test-asan test-tsan
 compilations = compile-release compile-asan compile-tsan
-.PHONY: all packages demo check-demo deb clean test $(tests) $(compilations) lint sim fuzz soak audit test-1000-nodes \
-        test-verdict test-figures test-100-ms test-rdma audit-guests bench
+.PHONY: all packages demo check-demo deb clean test test-quick $(tests) $(compilations) lint sim fuzz soak audit test-1000-nodes \
+        test-verdict test-restarts test-figures test-100-ms test-rdma audit-guests bench \
+        test-newest-gcc test-arm test-conda-packages
 
 all: packages
 	@cmake --preset release > /dev/null
@@ -37,12 +38,17 @@ test:
 	@tools/install-packages build test deb lint
 	@tools/run-checks
 
+# For use between merges.
+test-quick: compile-release
+	ctest --preset quick -j $(shell nproc)
+
 $(tests): test-%: compile-%
 	ctest --preset $* -j $(shell nproc)
 
 $(compilations): compile-%:
 	@tools/install-packages build test deb
-	@tools/unpack-promtool
+	@tools/unpack-program prometheus /usr/bin/promtool
+	@tools/unpack-program openssh-server /usr/sbin/sshd
 	@cmake --preset $* > /dev/null
 	@cmake --build --preset $*
 
@@ -50,6 +56,16 @@ lint:
 	@tools/install-packages build lint
 	@cmake --preset release > /dev/null
 	tools/lint
+
+# ---- Other platforms, and other people's builds. The first and the last need micromamba.
+
+test-newest-gcc test-arm: all
+	@tools/install-packages test
+	tools/$@
+
+test-conda-packages: all
+	cd tests/outside/conda && TEST_CONDA_PREFIX=$$($(CURDIR)/tools/conda-environment programs) \
+	  PYTHONPATH=../../support python3 -m unittest -v test_conda_packages
 
 # ---- Longer runs
 
@@ -77,14 +93,16 @@ test-1000-nodes: all
 test-verdict: all
 	@tools/install-packages test
 	cd tests/fault && $(unittest) -v test_verdict
-	cd tests/launch && $(unittest) -v long_starved.LongStarved.test_an_agent_waits_for_25_s
+
+test-restarts: all
+	@tools/install-packages test
+	cd tests/launch && $(unittest) -v long_restarts
 
 test-figures: all
 	@tools/install-packages test
 	cd tests/status && $(unittest) -v timing
 	cd tests/e2e && $(unittest) -v extra_memory
 
-# This is expected to fail, and does so only with TEST_OPEN_BUGS=fail.
 test-100-ms: all
 	cd tests/e2e && $(unittest) -v recovery_time
 

@@ -20,13 +20,15 @@ target_compile_definitions(bench_common PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICX
 target_link_libraries(bench_common PUBLIC ${mpi_library} fmt::fmt-header-only CLI11::CLI11
                                           nlohmann_json::nlohmann_json)
 
-foreach(program file_speed main_job micro stopwatch)
+foreach(program file_speed gpu_halo main_job micro receive_orders stopwatch survey window_speed)
   file(GLOB sources CONFIGURE_DEPENDS ${program}/*.cpp)
   add_library(${program}_objects OBJECT ${sources})
   target_link_libraries(${program}_objects PUBLIC bench_common)
   add_executable(${program})
   target_link_libraries(${program} PRIVATE ${program}_objects)
 endforeach()
+
+target_link_libraries(gpu_halo PRIVATE ${CMAKE_DL_LIBS})
 
 add_executable(alltoall racks/alltoall.cpp)
 target_link_libraries(alltoall PRIVATE bench_common)
@@ -37,6 +39,12 @@ if(TARGET sluice_agent)
   target_link_libraries(link_speed PRIVATE sluice_agent)
   add_executable(join_cost join_cost/main.cpp)
   target_link_libraries(join_cost PRIVATE sluice_launch)
+
+  # The main job on floor/, in place of an MPI library. Of Sluice it has only the tags and mpi.h.
+  file(GLOB sources CONFIGURE_DEPENDS floor/*.cpp)
+  add_executable(floor ${sources} common/payload.cpp $<TARGET_OBJECTS:main_job_objects>)
+  target_include_directories(floor PRIVATE $<TARGET_PROPERTY:bench_common,INCLUDE_DIRECTORIES>)
+  target_link_libraries(floor PRIVATE sluice_protocol)
 endif()
 
 # `sluice check` looks for this one beside the library's folder.

@@ -5,3 +5,8 @@ function(sluice_layer name)
   target_include_directories(sluice_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(sluice_${name} PUBLIC ${ARGN})
 endfunction()
+
+# sluice_leave_out(SOURCE...) keeps sources of a layer from being compiled.
+function(sluice_leave_out)
+  set_property(SOURCE ${ARGN} PROPERTY HEADER_FILE_ONLY TRUE)
+endfunction()

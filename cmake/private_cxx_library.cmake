@@ -29,6 +29,12 @@ function(sluice_use_private_cxx_library target)
   if(SLUICE_SANITIZE)
     return() # a sanitizer must see every new and delete, so it replaces them for the whole process
   endif()
+  target_sources(${target} PRIVATE ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/private_allocator.cpp
+                                   ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/call_terminate.cpp)
   add_dependencies(${target} private_cxx_archive)
-  target_link_options(${target} PRIVATE -L${private_cxx_folder} LINKER:--exclude-libs=libprivate_cxx.a)
+  # Before any folder of LDFLAGS, which may have a libstdc++.so. This reaches all of the caller's libraries.
+  set(CMAKE_SHARED_LINKER_FLAGS "\"-L${private_cxx_folder}\" ${CMAKE_SHARED_LINKER_FLAGS}" PARENT_SCOPE)
+  target_link_options(${target} PRIVATE LINKER:--exclude-libs=libprivate_cxx.a)
+  # Its unused parts import arc4random, which the older C library that conda's compilers link with lacks.
+  target_link_options(${target} PRIVATE LINKER:--gc-sections)
 endfunction()

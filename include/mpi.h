@@ -13,29 +13,11 @@ extern "C" {
 #pragma GCC visibility push(default)
 
 #include "sluice_mpi/constants.h"
+#include "sluice_mpi/newer_constants.h"
 #include "sluice_mpi/types.h"
 
 /* Every function has two names. A profiling tool defines MPI_Send, and calls PMPI_Send. */
-#define SLUICE_FUNCTION(result, name, parameters) \
-  result MPI_##name parameters;                   \
-  result PMPI_##name parameters;
 #include "sluice_mpi/functions.h"
-#include "sluice_mpi/unsupported.h"
-#undef SLUICE_FUNCTION
-
-/* MPICH's generalized requests, which have a callback that tests and waits poll. */
-#define SLUICE_EXTENSION(name, parameters) \
-  int MPIX_##name parameters;              \
-  int PMPIX_##name parameters;
-SLUICE_EXTENSION(Grequest_start, (MPI_Grequest_query_function*, MPI_Grequest_free_function*,
-                                  MPI_Grequest_cancel_function*, MPIX_Grequest_poll_function*,
-                                  MPIX_Grequest_wait_function*, void*, MPI_Request*))
-SLUICE_EXTENSION(Grequest_class_create,
-                 (MPI_Grequest_query_function*, MPI_Grequest_free_function*,
-                  MPI_Grequest_cancel_function*, MPIX_Grequest_poll_function*,
-                  MPIX_Grequest_wait_function*, MPIX_Grequest_class*))
-SLUICE_EXTENSION(Grequest_class_allocate, (MPIX_Grequest_class, void*, MPI_Request*))
-#undef SLUICE_EXTENSION
 
 extern MPI_Copy_function MPIR_Dup_fn; /* the binary interface's name for MPI_DUP_FN */
 extern MPI_Fint* MPI_F_STATUS_IGNORE;

@@ -3,18 +3,16 @@
 set(home lib/sluice)
 
 install(TARGETS sluice RUNTIME DESTINATION ${home}/bin)
-install(TARGETS mpich mpichfort sluice-redirect LIBRARY DESTINATION ${home}/lib)
-install(FILES ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-packing.a
-              ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-stubs.a DESTINATION ${home}/lib)
-install(DIRECTORY ${CMAKE_BINARY_DIR}/libexec/fortran DESTINATION ${home}/libexec USE_SOURCE_PERMISSIONS)
+install(TARGETS mpich sluice-redirect LIBRARY DESTINATION ${home}/lib)
 install(TARGETS path_check RUNTIME DESTINATION ${home}/libexec)
 # The same path serves in the build. Were it changed at installation, CMake would make room for that
 # with an empty element, which to the loader means the working directory.
 set_target_properties(path_check PROPERTIES INSTALL_RPATH "$ORIGIN/../lib"
                                             BUILD_WITH_INSTALL_RPATH TRUE)
+# OpenSSL and libsodium may be outside the system's folders.
+set_target_properties(sluice mpich PROPERTIES INSTALL_RPATH_USE_LINK_PATH TRUE BUILD_WITH_INSTALL_RPATH TRUE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include DESTINATION ${home})
-install(DIRECTORY ${CMAKE_BINARY_DIR}/include/ DESTINATION ${home}/include
-        FILES_MATCHING PATTERN mpif.h PATTERN *.mod)
+install(FILES ${CMAKE_BINARY_DIR}/include/sluice_mpi/functions.h DESTINATION ${home}/include/sluice_mpi)
 
 # Relative, so that an installed tree can be moved.
 function(install_link folder name target)
@@ -27,7 +25,6 @@ install_link(bin sluice ../${home}/bin/sluice)
 foreach(name libmpi.so.12 libmpi.so)
   install_link(${home}/lib ${name} libmpich.so.12)
 endforeach()
-install_link(${home}/lib libmpifort.so.12 libmpichfort.so.12)
 foreach(name mpiexec mpirun)
   install_link(${home}/bin ${name} sluice)
   install_link(bin ${name}.sluice ../${home}/bin/${name})
@@ -38,12 +35,32 @@ foreach(name ${wrappers})
   install_link(bin ${name}.sluice ../${home}/bin/${name})
 endforeach()
 
+if(SLUICE_FORTRAN)
+  install(TARGETS mpichfort LIBRARY DESTINATION ${home}/lib)
+  install_link(${home}/lib libmpifort.so.12 libmpichfort.so.12)
+  install(FILES ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-packing.a
+                ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-stubs.a DESTINATION ${home}/lib)
+  install(DIRECTORY ${CMAKE_BINARY_DIR}/libexec/fortran DESTINATION ${home}/libexec USE_SOURCE_PERMISSIONS)
+  install(DIRECTORY ${CMAKE_BINARY_DIR}/include/ DESTINATION ${home}/include
+          FILES_MATCHING PATTERN mpif.h PATTERN *.mod)
+endif()
+
 configure_file(sluice.pc.in sluice.pc @ONLY)
 configure_file(sluice.1.in sluice.1 @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/sluice.pc DESTINATION lib/pkgconfig)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/sluice.1 DESTINATION share/man/man1)
-install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION share/doc/sluice)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/sluice)
+configure_file(modulefile.in modulefile @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/modulefile DESTINATION share/modulefiles/sluice
+        RENAME ${PROJECT_VERSION})
+
+find_package(Python3 3.9 REQUIRED COMPONENTS Interpreter)
+file(GLOB_RECURSE pages CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/docs/*)
+add_custom_command(OUTPUT manual/README.md
+                   COMMAND Python3::Interpreter ${CMAKE_CURRENT_SOURCE_DIR}/copy_manual.py ${PROJECT_SOURCE_DIR} manual
+                   DEPENDS copy_manual.py ../README.md ../CHANGELOG.md ${pages})
+add_custom_target(installed_manual DEPENDS manual/README.md)
+add_dependencies(sluice installed_manual)
+install(DIRECTORY ${CMAKE_CURRENT_BINARY_DIR}/manual/ DESTINATION share/doc/sluice)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_NAME sluice)

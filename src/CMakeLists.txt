@@ -7,17 +7,25 @@ add_custom_command(OUTPUT build_id.cpp DEPENDS ${all_sources} ${PROJECT_SOURCE_D
 target_sources(sluice_base PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/build_id.cpp)
 sluice_layer(protocol sluice_base ${SODIUM_LIBRARY} ${CMAKE_DL_LIBS})
 target_include_directories(sluice_protocol SYSTEM PRIVATE ${OPENSSL_INCLUDE_DIR})
+target_include_directories(sluice_protocol SYSTEM PUBLIC ${SODIUM_INCLUDE_DIR})
 if(IPSEC_MB_LIBRARY)
   target_link_libraries(sluice_protocol PUBLIC ${IPSEC_MB_LIBRARY})
   set_property(SOURCE protocol/common/crypto/one_time_tags.cpp PROPERTY COMPILE_DEFINITIONS SLUICE_HAS_IPSEC_MB)
 endif()
-sluice_layer(os sluice_base Threads::Threads)
+sluice_layer(os sluice_base Threads::Threads rt ${CMAKE_DL_LIBS}) # apart from libc before glibc 2.34
 sluice_layer(shm sluice_protocol sluice_os)
 sluice_layer(pmi sluice_protocol sluice_os)
 # An agent always needs OpenSSL, though it too looks the functions up (protocol/common/crypto/openssl.h).
 sluice_layer(agent sluice_shm -Wl,--push-state,--no-as-needed,${OPENSSL_CRYPTO_LIBRARY},--pop-state)
 sluice_layer(rank sluice_shm sluice_pmi ${CMAKE_DL_LIBS})
-target_include_directories(sluice_rank SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIR})
+if(SLUICE_LIBFABRIC)
+  target_include_directories(sluice_rank SYSTEM PRIVATE ${LIBFABRIC_INCLUDE_DIR})
+else()
+  file(GLOB needing_libfabric rank/libfabric/*.cpp)
+  list(FILTER needing_libfabric EXCLUDE REGEX /fabric.cpp$)
+  sluice_leave_out(${needing_libfabric})
+  set_property(SOURCE rank/libfabric/fabric.cpp PROPERTY COMPILE_DEFINITIONS SLUICE_WITHOUT_LIBFABRIC)
+endif()
 sluice_layer(mpi sluice_rank)
 include(mpi/library.cmake)
 # The loader runs it before a sanitizer could start, and in programs that have none.
@@ -28,13 +36,18 @@ target_link_options(sluice-redirect PRIVATE -fno-sanitize=all LINKER:--as-needed
 target_link_libraries(sluice-redirect PRIVATE ${CMAKE_DL_LIBS})
 sluice_layer(launch sluice_agent sluice_pmi nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})
 target_include_directories(sluice_launch SYSTEM PRIVATE ${HWLOC_INCLUDE_DIR})
-set_property(SOURCE launch/hosted/pmix_bridge.cpp launch/hosted/pmix_session.cpp
-                    launch/hosted/sentinel.cpp
-             PROPERTY COMPILE_OPTIONS -isystem${PMIX_INCLUDE_DIR})
+if(SLUICE_PMIX)
+  set_property(SOURCE launch/hosted/pmix_session.cpp PROPERTY COMPILE_OPTIONS -idirafter${PMIX_INCLUDE_DIR})
+  sluice_leave_out(launch/hosted/no_pmix_session.cpp)
+else()
+  sluice_leave_out(launch/hosted/pmix_session.cpp)
+endif()
 set_property(SOURCE launch/option_values.cpp
              PROPERTY COMPILE_DEFINITIONS SLUICE_VERSION="${PROJECT_VERSION}")
 add_subdirectory(cli)
-add_subdirectory(fortran)
+if(SLUICE_FORTRAN)
+  add_subdirectory(fortran)
+endif()
 
 # `sluice` links none of our shared libraries, but its ranks load them. So whoever builds it gets them.
 get_directory_property(targets BUILDSYSTEM_TARGETS)

@@ -2,11 +2,17 @@
 include(support/job_tests.cmake)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
 
+add_subdirectory(unit)
+if(NOT (SLUICE_FORTRAN AND SLUICE_PMIX AND SLUICE_LIBFABRIC AND SLUICE_EXAMPLES AND SLUICE_BENCHMARKS))
+  message(STATUS "Only the unit tests are built, since the others need every optional part")
+  return()
+endif()
+
 add_subdirectory(isolation)
 add_subdirectory(launch)
 add_subdirectory(mpi)
 add_subdirectory(files)
-add_subdirectory(unit)
+add_subdirectory(gpu)
 add_subdirectory(sim)
 if(NOT SLUICE_SANITIZE)
   add_test(NAME layers COMMAND python3 ${CMAKE_CURRENT_SOURCE_DIR}/layers/test_layers.py)

@@ -27,19 +27,22 @@ class Case:
     name: str
     ranks: int
     nodes: int  # the peers use TCP between them too
-    command: str
+    command: str  # in which {per_node} stands for the ranks of one node
     rows: tuple[Row, ...]
     against: Variant | None = None
     least_recoveries: int = 0  # with fewer, the run did not measure what the case is about
     cores: int | None = None  # the job is confined to this many
     provider: str | None = None  # Sluice reads large messages with this one of libfabric's
+    busy_host: bool = False  # a busy loop runs on each of its cores
+    has_floor: bool = False  # bench/floor can run it
 
     @property
     def shape(self):
         nodes = "on one node" if self.nodes == 1 else f"as {self.nodes} nodes"
         cores = f" on {self.cores} cores" if self.cores else ""
         path = f", by libfabric's `{self.provider}`" if self.provider else ""
-        return f"{self.ranks} ranks {nodes}{cores}{path}"
+        busy = ", beside a busy loop on each" if self.busy_host else ""
+        return f"{self.ranks} ranks {nodes}{cores}{path}{busy}"
 
 
 def throughput(title, target):
@@ -98,6 +101,23 @@ SMALL_JOB = "main_job --steps 2000 --warmup 50 --late-ms 2"
 LIGHT_JOB = "main_job --warmup 50 --compute 10000 --late-every 0"
 # About 82 MB a step at one collector, whose pool holds 67 MB.
 FLOOD = "main_job --steps 15 --warmup 2 --collectors 1 --burst 16 --late-every 1 --late-ms 150"
+# What one collector of 4,096 ranks takes in, from few senders: 83 MB a step from the other nodes,
+# or 87 MB of which a quarter comes from its own.
+INTAKE = "main_job --warmup 10 --steps 150 --collectors 1 --busy-factor 1"
+FAR_INTAKE = INTAKE + " --burst 420 --quiet-ranks {per_node}"
+MIXED_INTAKE = INTAKE + " --burst 332"
+DEFAULT_JOB = "main_job --warmup 20 --steps 1000"
+
+
+def on_four_nodes(name: str, title: str, command: str, target: float) -> Case:
+    return Case(f"main-32-{name}", 32, 4, command, (throughput(title, target),), cores=32,
+                has_floor=True)
+
+
+def with_halos(name: str, kibibytes: int, steps: int, target: float) -> Case:
+    case = on_four_nodes(name, f"light main job with halos of {kibibytes:,} KiB",
+                         f"{LIGHT_JOB} --steps {steps} --halo {kibibytes}K", target)
+    return replace(case, has_floor=kibibytes <= 64)
 
 
 def libfabric_cases(name, provider):
@@ -112,13 +132,19 @@ def libfabric_cases(name, provider):
 
 
 CASES = (
-    Case("main-512", 512, 64, "main_job --steps 200", main_job_rows(2, p99_target=1)),
-    Case("main-16-tcp", 16, 16, SMALL_JOB, main_job_rows(1)),
+    Case("main-512", 512, 64, "main_job --steps 200", main_job_rows(1.5, p99_target=1)),
+    Case("main-16-tcp", 16, 16, SMALL_JOB, main_job_rows(1), has_floor=True),
     Case("main-16-shm", 16, 1, SMALL_JOB, main_job_rows(0.95)),
-    Case("main-32-small-halos", 32, 4, f"{LIGHT_JOB} --steps 2000",
-         (throughput("light main job with halos of 16 KiB", 1),), cores=32),
-    Case("main-32-large-halos", 32, 4, f"{LIGHT_JOB} --steps 300 --halo 1M",
-         (throughput("light main job with halos of 1 MiB", 1),), cores=32),
+    on_four_nodes("flood", "the flood", FAR_INTAKE, 2),
+    on_four_nodes("flood-mixed", "the flood, a quarter from the collector's node", MIXED_INTAKE, 1.7),
+    on_four_nodes("defaults", "main job", DEFAULT_JOB, 1.1),
+    on_four_nodes("burst", "main job with bursts of 64", f"{DEFAULT_JOB} --steps 200 --burst 64", 1.35),
+    with_halos("small-halos", 16, steps=3000, target=1.35),
+    with_halos("48k-halos", 48, steps=2000, target=1.1),
+    with_halos("128k-halos", 128, steps=1000, target=1.1),
+    with_halos("large-halos", 1024, steps=300, target=1.1),
+    replace(on_four_nodes("busy-defaults", "main job", DEFAULT_JOB, 1), busy_host=True),
+    replace(with_halos("busy-light", 16, steps=3000, target=1), busy_host=True),
     Case("solver-16", 16, 2, "micro solver", SOLVER, cores=16),
     Case("solver-32", 32, 4, "micro solver", SOLVER, cores=32),
     Case("overflow", 512, 64, FLOOD, OVERFLOW,

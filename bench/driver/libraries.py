@@ -1,11 +1,14 @@
 """How to build and start a benchmark with each MPI library."""
 
 import os
+import re
 import shlex
 import shutil
 import subprocess
 from dataclasses import dataclass, field
 from pathlib import Path
+
+from cases import Case
 
 BENCH = Path(__file__).resolve().parent.parent
 BUILD = BENCH.parent / "build"
@@ -32,7 +35,9 @@ def hosts(case):
 
 
 def confined(case, arguments):
-    return ["taskset", "-c", listed(cores_of(case)), *arguments] if case.cores else arguments
+    network = [str(BENCH / "driver/in-own-network")] if case.nodes > 1 else []
+    cores = ["taskset", "-c", listed(cores_of(case))] if case.cores else []
+    return [*network, *cores, *arguments]
 
 
 @dataclass
@@ -50,11 +55,12 @@ class Launch:
 
 class Sluice:
     is_peer = False
+    targets = ("sluice", "main_job", "micro")
 
     def __init__(self, name, build=BUILD, options="", command=None):
         self.name = name
         self.build_folder = build
-        self.options = options
+        self.options = options  # for `sluice run`, but words like NAME=VALUE set variables
         self.command = command
 
     def variant(self, variant):
@@ -62,7 +68,8 @@ class Sluice:
         return Sluice(variant.name, self.build_folder, options, variant.command)
 
     def build(self):
-        command = ["cmake", "--build", self.build_folder, "--target", "sluice", "main_job", "micro"]
+        """Another checkout's build is used as it is, and runs this checkout's programs."""
+        command = ["cmake", "--build", BUILD, "--target", *self.targets]
         subprocess.run(command, check=True, stdout=subprocess.PIPE)
 
     def why_not(self, case):
@@ -71,10 +78,27 @@ class Sluice:
     def launches(self, case):
         nodes = f"--local-nodes {case.nodes}" if case.nodes > 1 else ""
         bulk = f"--bulk libfabric:{case.provider}" if case.provider else ""
-        options = shlex.split(f"-n {case.ranks} {nodes} {bulk} {self.options}")  # the last wins
-        command = program(self.build_folder / "bench", self.command or case.command)
+        words = shlex.split(f"-n {case.ranks} {nodes} {bulk} {self.options}")  # the last wins
+        options = [word for word in words if not re.match(r"[A-Z_0-9]+=", word)]
+        environment = dict(word.split("=", 1) for word in words if word not in options)
+        command = program(BUILD / "bench", case, self.command)
         sluice = str(self.build_folder / "bin/sluice")
-        return [Launch(confined(case, [sluice, "run", *options, *command]))]
+        return [Launch(confined(case, [sluice, "run", *options, *command]), environment)]
+
+
+class Floor(Sluice):
+    """The main job on bench/floor, which has sockets and tags but no protocol."""
+
+    targets = ("floor",)
+
+    def why_not(self, case: Case) -> str | None:
+        fits = case.has_floor and case.ranks <= CORES
+        return None if fits else "it has only small messages, and needs a core for each rank"
+
+    def launches(self, case: Case) -> list[Launch]:
+        command = [str(BUILD / "bench/floor"), *program(BUILD, case)[1:]]
+        shape = {"FLOOR_RANKS": str(case.ranks), "FLOOR_NODES": str(case.nodes)}
+        return [Launch(confined(case, command), shape)]
 
 
 class Peer:
@@ -84,20 +108,31 @@ class Peer:
     name = ""
     may_hang_at_exit = False
 
+    def __init__(self, prefixes: Path | None = None) -> None:
+        """It is Debian's, unless it is installed under its name in the folder `prefixes`."""
+        self.prefix = prefixes / self.name if prefixes else None
+
     @property
     def build_folder(self):
         return BUILD / "peers" / self.name
 
+    def tool(self, name: str) -> str:
+        return str(self.prefix / "bin" / name) if self.prefix else f"{name}.{self.name}"
+
     def installed(self):
-        return shutil.which(f"mpicxx.{self.name}") and shutil.which(f"mpiexec.{self.name}")
+        return shutil.which(self.tool("mpicxx")) and shutil.which(self.tool("mpiexec"))
 
     def build(self):
         if not self.installed():
             return
         configure = ["cmake", "-S", BENCH, "-B", self.build_folder, "-G", "Ninja",
-                     "-DCMAKE_BUILD_TYPE=Release", f"-DCMAKE_CXX_COMPILER=mpicxx.{self.name}"]
-        for command in (configure, ["cmake", "--build", self.build_folder]):
-            subprocess.run(command, check=True, stdout=subprocess.PIPE)
+                     "-DCMAKE_BUILD_TYPE=Release", f"-DCMAKE_CXX_COMPILER={self.tool('mpicxx')}"]
+        if self.prefix:
+            configure.append(f"-DCMAKE_BUILD_RPATH={self.prefix / 'lib'}")
+        make = ["cmake", "--build", self.build_folder, "--target", "main_job", "micro"]
+        same_compiler = os.environ | {"MPICH_CXX": "g++", "OMPI_CXX": "g++"}
+        for command in (configure, make):
+            subprocess.run(command, check=True, stdout=subprocess.PIPE, env=same_compiler)
 
     def why_not(self, case):
         return lack_of_cores(case) if self.installed() else "it is not installed"
@@ -105,13 +140,16 @@ class Peer:
     def settings(self, case):
         raise NotImplementedError
 
+    def command(self, case: Case) -> list[str]:
+        return program(self.build_folder, case)
+
     def launches(self, case):
-        command = program(self.build_folder, case.command)
+        command = self.command(case)
         cores = cores_of(case)
         own_core = [str(BENCH / "driver/on-own-core"), listed(cores)]
         bindings = [own_core, []] if case.ranks <= len(cores) else [[]]
         return [
-            Launch(confined(case, [f"mpiexec.{self.name}", "-n", str(case.ranks), *options.split(),
+            Launch(confined(case, [self.tool("mpiexec"), "-n", str(case.ranks), *options.split(),
                                    "--bind-to", "none", *binding, *command]),
                    environment, self.may_hang_at_exit)
             for options, environment in self.settings(case)
@@ -121,25 +159,39 @@ class Peer:
 
 class OpenMpi(Peer):
     name = "openmpi"
+    shared_memory = "vader"
+    tuning = ""
+    # Looking up 64 made-up host names can take so long that the job never starts.
+    launching = (f"--mca plm_rsh_agent {FAKE_SSH} --mca oob_tcp_if_include lo --mca rtc ^hwloc "
+                 "--mca if_base_do_not_resolve 1")
 
     def settings(self, case):
-        as_root = "--allow-run-as-root" if os.getuid() == 0 else ""
-        common = f"{as_root} --oversubscribe --mca pml ob1 --mca btl_tcp_if_include lo --mca btl"
-        # By default it sends anything over 4 KiB through shared memory by rendezvous.
-        eager = "--mca btl_vader_eager_limit 32768"
+        common = (f"--allow-run-as-root --oversubscribe {self.tuning} --mca pml ob1 "
+                  "--mca btl_tcp_if_include lo --mca btl")
+        # By default it uses a rendezvous above 4 KiB in shared memory, and above 64 KiB on TCP.
+        eager = f"--mca btl_{self.shared_memory}_eager_limit 32768"
+        eager_tcp = "--mca btl_tcp_eager_limit 263000 --mca btl_tcp_max_send_size 263000"
         if case.nodes == 1:
-            return [(f"{common} vader,self", {}), (f"{common} vader,self {eager}", {})]
+            local = f"{common} {self.shared_memory},self"
+            return [(local, {}), (f"{local} {eager}", {})]
         all_tcp = (f"{common} tcp,self", {})
         if case.ranks == case.nodes:
-            return [all_tcp]
+            return [(f"{common} tcp,self {eager_tcp}", {}), all_tcp]
         # It cannot tell that these nodes share cores, so it has to be told to yield.
         yields = int(case.ranks > len(cores_of(case)))
-        # Looking up 64 made-up host names can take so long that the job never starts.
-        no_lookups = "--mca if_base_do_not_resolve 1"
-        mixed = (f"{common} vader,tcp,self --host {hosts(case)} --mca mpi_yield_when_idle {yields} "
-                 f"--mca plm_rsh_agent {FAKE_SSH} --mca oob_tcp_if_include lo "
-                 f"--mca rtc ^hwloc {no_lookups}")
-        return [(f"{mixed} {eager}", {}), (mixed, {}), all_tcp]
+        mixed = (f"{common} {self.shared_memory},tcp,self --host {hosts(case)} "
+                 f"--mca mpi_yield_when_idle {yields} {self.launching}")
+        for_ssh = {"SHARED_MEMORY_BTL": self.shared_memory}
+        return [*((f"{mixed} {limits}", for_ssh) for limits in (f"{eager} {eager_tcp}", eager, "")),
+                all_tcp]
+
+
+class OpenMpi5(OpenMpi):
+    name = "openmpi5"
+    shared_memory = "sm"
+    tuning = "--mca coll ^han"
+    launching = (f"--prtemca plm_ssh_agent {FAKE_SSH} --prtemca prte_if_include near "
+                 "--leave-session-attached")
 
 
 class Mpich(Peer):
@@ -160,10 +212,23 @@ class Mpich(Peer):
                 nodes = f"-launcher ssh -launcher-exec {FAKE_SSH} -iface lo -hosts {hosts(case)}"
                 transports.insert(0, (nodes, interface | {"UCX_TLS": "sysv,tcp,self"}))
         no_rendezvous = {"UCX_RNDV_THRESH": "inf"}
+        segments = {"UCX_TCP_TX_SEG_SIZE": "64k", "UCX_TCP_RX_SEG_SIZE": "256k"}
+        extras = [no_rendezvous, {}]
+        if case.nodes > 1:
+            extras = [no_rendezvous | segments, segments, no_rendezvous]
         return [(options, environment | extra)
-                for options, environment in transports for extra in (no_rendezvous, {})]
+                for options, environment in transports for extra in extras]
 
 
-def program(folder, command):
-    name, *arguments = command.split()
+class Mpich5(Mpich):
+    name = "mpich5"
+
+    def command(self, case: Case) -> list[str]:
+        """Across nodes it hangs in wildcard receives, so its collectors name each sender."""
+        by_rank = case.nodes > 1 and case.command.startswith("main_job")
+        return super().command(case) + (["--order", "rank"] if by_rank else [])
+
+
+def program(folder, case, instead=None):
+    name, *arguments = (instead or case.command).format(per_node=case.ranks // case.nodes).split()
     return [str(folder / name), *arguments]

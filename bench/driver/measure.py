@@ -2,15 +2,19 @@
 
 import json
 import os
+import random
 import signal
 import statistics
 import subprocess
 import tempfile
 import time
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 from cases import Case
+from libraries import cores_of
 
 
 @dataclass
@@ -43,7 +47,9 @@ class Outcome:
     stolen_cores: float = 0  # on average, by the host of a virtual machine
 
     def digests_agree(self):
-        return len({run.get("digest") for each in self.series.values() for run in each.runs}) <= 1
+        answers = {(run.get("seed"), run.get("digest"))
+                   for each in self.series.values() for run in each.runs}
+        return len(answers) == len({seed for seed, _ in answers})
 
 
 class RunFailed(Exception):
@@ -65,6 +71,19 @@ def stolen_seconds():
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
+@contextmanager
+def busy_loops(case: Case) -> Iterator[None]:
+    loops = [subprocess.Popen(["taskset", "-c", str(core), "setpriv", "--pdeathsig", "KILL",
+                               "sh", "-c", "while :; do :; done"])
+             for core in cores_of(case) if case.busy_host]
+    try:
+        yield
+    finally:
+        for loop in loops:
+            loop.kill()
+            loop.wait()
+
+
 def stop(process):
     """Gives the launcher a chance to take its ranks down with it."""
     for how in (signal.SIGTERM, signal.SIGKILL):
@@ -80,7 +99,7 @@ def await_figures(process, launch, output, timeout):
     deadline = time.monotonic() + timeout
     while True:
         try:
-            process.wait(1)
+            process.wait(0.2)
         except subprocess.TimeoutExpired:
             pass
         status = process.returncode
@@ -135,10 +154,12 @@ def best_launches(case, launches, series, timeout):
     return [(launch, rows) for launch, rows in wins if rows]
 
 
-def take_turn(launches, timeout):
+def take_turn(launches, seed, timeout):
     """One run's figures, each from the setting that is best for it."""
-    merged = {}
+    merged = {"seed": seed}
     for launch, rows in launches:
+        if seed:
+            launch = replace(launch, arguments=[*launch.arguments, "--seed", str(seed)])
         figures = run_once(launch, timeout)
         if figures.get("digest") != merged.get("digest", figures.get("digest")):
             raise RunFailed("two settings gave different digests")
@@ -149,7 +170,15 @@ def take_turn(launches, timeout):
 def measure(case, contenders, repeats, timeout, try_settings):
     outcome = Outcome(case, {}, busy_cores())
     began, stolen_before = time.monotonic(), stolen_seconds()
-    chosen = {}
+    with busy_loops(case):
+        take_turns(outcome, contenders, repeats, timeout, try_settings)
+    outcome.stolen_cores = (stolen_seconds() - stolen_before) / (time.monotonic() - began)
+    return outcome
+
+
+def take_turns(outcome: Outcome, contenders: list, repeats: int, timeout: float,
+               try_settings: bool) -> None:
+    case, chosen = outcome.case, {}
     for contender in contenders:
         series = Series(contender.name, contender.is_peer, skipped=contender.why_not(case))
         outcome.series[series.name] = series
@@ -161,14 +190,13 @@ def measure(case, contenders, repeats, timeout, try_settings):
         series.commands = [str(launch) for launch, _ in chosen[series.name]]
 
     for _ in range(repeats):
+        seed = random.randrange(1, 2**32) if case.command.startswith("main_job") else None
         for name, launches in chosen.items():
             series = outcome.series[name]
             try:
-                series.runs.append(take_turn(launches, timeout))
+                series.runs.append(take_turn(launches, seed, timeout))
                 said = ", ".join(f"{series.values(row)[-1]:.4g} {row.unit}" for row in case.rows)
             except RunFailed as failure:
                 series.failures.append(str(failure))
                 said = f"FAILED, {failure}"
             print(f"{case.name}: {name}: {said}", flush=True)
-    outcome.stolen_cores = (stolen_seconds() - stolen_before) / (time.monotonic() - began)
-    return outcome

@@ -1,8 +1,11 @@
 """The results as Markdown."""
 
-from score import problems, recoveries, scores
+from cases import Row
+from measure import Outcome, Series
+from score import Score, problems, recoveries, scores
 
-HEADINGS = {"sluice": "Sluice", "baseline": "Baseline", "openmpi": "Open MPI", "mpich": "MPICH"}
+HEADINGS = {"sluice": "Sluice", "baseline": "Baseline", "openmpi": "Open MPI 4", "mpich": "MPICH 4",
+            "openmpi5": "Open MPI 5", "mpich5": "MPICH 5"}
 
 
 def number(value):
@@ -45,12 +48,37 @@ def notes(outcome):
 
 
 def summary(outcomes):
-    names = [name for name in HEADINGS if any(name in outcome.series for outcome in outcomes)]
-    headings = ["case", "unit", *(HEADINGS[name] for name in names), "speed ratio", "target", "met"]
+    stand_ins = {outcome.case.against.name for outcome in outcomes if outcome.case.against}
+    names = dict.fromkeys(name for outcome in outcomes for name in outcome.series
+                          if name not in stand_ins)
+    headings = ["case", "unit", *(HEADINGS.get(name, name) for name in names),
+                "speed ratio", "target", "met"]
     lines = [headings, ["---"] * len(headings)]
     lines += [table_line(score, names) for score in scores(outcomes)]
     table = [f"| {' | '.join(line)} |" for line in lines]
     return "\n".join([*table, "", *(note for outcome in outcomes for note in notes(outcome))])
+
+
+def brief_cell(series: Series, row: Row) -> str:
+    if row.figure != "timesteps_per_hour":
+        return f"{series.name} {'/'.join(map(number, sorted(series.values(row))))}"
+    steps = sorted(round(3600e6 / value) for value in series.values(row))
+    slowest = max(run["step_p99_ms"] for run in series.runs)
+    return f"{series.name} {'/'.join(map(str, steps))} ({slowest * 1e3:.0f})"
+
+
+def brief_line(score: Score) -> str:
+    row = score.row
+    unit = "µs a step (p99)" if row.figure == "timesteps_per_hour" else row.figure
+    cells = [brief_cell(series, row) for series in score.outcome.series.values() if series.runs]
+    ratio = f" = {score.ratio:.2f}x {score.rival.name}" if score.ratio else ""
+    return f"{score.outcome.case.name}, {unit}: {', '.join(cells)}{ratio}"
+
+
+def brief(outcomes: list[Outcome]) -> str:
+    """Every run's figure, with the speed ratios last."""
+    warnings = [note[:120] for outcome in outcomes for note in notes(outcome)]
+    return "\n".join([*warnings, *map(brief_line, scores(outcomes))])
 
 
 def document(outcomes, context):

@@ -30,9 +30,13 @@ void add_result_options(CLI::App& app, Options& options) {
   app.add_option("--skew", options.collector_skew,
                  "Each collector's traffic relative to the one before; 1 is even")
       ->check(CLI::Range(0.0, 1.0));
-  app.add_option("--burst", options.burst,
-                 "Results per rank and step; one rank in 32 sends 8 times as many")
+  app.add_option("--burst", options.burst, "Results per rank and step")
       ->check(CLI::Range(0, 1'000'000));
+  app.add_option("--busy-factor", options.busy_factor, "One rank in 32 sends this many bursts")
+      ->check(CLI::Range(1, 1000));
+  app.add_option("--quiet-ranks", options.quiet_ranks,
+                 "The first N ranks send 2 results a step, whatever the burst")
+      ->check(kCount);
   app.add_option("--result", options.result_bytes, "Mean size of a result")
       ->transform(kSize)
       ->check(CLI::Range(64, 100'000'000));
@@ -75,13 +79,14 @@ Options parse_options(int argc, char** argv) {
   Options options;
   CLI::App app(
       "A seismic timestep loop: compute, swap halos, burst results at collectors, reduce.");
-  app.option_defaults()->always_capture_default();
+  app.option_defaults()->always_capture_default()->take_last();
   add_step_options(app, options);
   add_result_options(app, options);
   add_pressure_options(app, options);
   app.add_flag("--progress", options.progress, "Print the step's number about once a second");
   app.add_option("--launched-at", options.launched_at,
-                 "The Unix time at which this machine's launcher started, to time start-up from");
+                 "The Unix time at which this machine's launcher started, to time start-up from")
+      ->envname("MAIN_JOB_LAUNCHED_AT");
   app.callback([&] {
     if (options.bystanders && Group(MPI_COMM_WORLD).size < 4) {
       throw CLI::ValidationError("--bystanders", "needs at least 4 ranks");

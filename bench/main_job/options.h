@@ -18,6 +18,8 @@ struct Options {
   int collectors = 4;
   double collector_skew = 0.5;
   int burst = 4;
+  int busy_factor = 8;
+  int quiet_ranks = 0;
   std::size_t result_bytes = 8 * 1024;
   ReceiveOrder order = ReceiveOrder::kArrival;
   bool collect_at_end = false;

@@ -104,7 +104,7 @@ class SluiceJob(Job):
             self.launch([*self.network.on(machine), build / "bin/sluice", "run", "-n", self.ranks,
                          "--nodes", self.options.machines, "--node-id", machine,
                          "--join", f"{address(0)}:7000", "--report", "report.json",
-                         "--bind-to", "none", *shlex.split(self.options.sluice_options),
+                         "--job-name", "racks", "--bind-to", "none", *shlex.split(self.options.sluice_options),
                          *self.program],
                         SLUICE_SECRET=secret, LD_LIBRARY_PATH=str(build / "lib"))
 

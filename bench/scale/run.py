@@ -52,7 +52,8 @@ class Run:
             wait = self.join_seconds + (0 if self.leads else 2 * FOLLOWER_MARGIN)
             command += ["--nodes", case.machines, "--node-id", options.machine_id,
                         "--join", f"{host}:{self.port}", "--join-timeout", wait,
-                        "--job-name", self.port]  # --launched-at differs between the machines
+                        "--job-name", self.port]
+        command += [f"--env=MAIN_JOB_LAUNCHED_AT={self.started_at:.3f}"]
         if self.leads:
             command += ["--report", self.report_path]
         command += shlex.split(f"{options.sluice_options} {case.sluice_options}")
@@ -61,8 +62,7 @@ class Run:
         if case.spares_a_core:
             command += ["taskset", "--cpu-list", ",".join(map(str, sorted(os.sched_getaffinity(0))[:-1]))]
         program = options.mpich_job if case.is_mpich else options.build / "bench" / case.program
-        command += [program, *self.job_options().split(), "--progress"]
-        return command + (["--launched-at", f"{self.started_at:.3f}"] if case.program == "main_job" else [])
+        return command + [program, *self.job_options().split(), "--progress"]
 
     def job_options(self):
         case = self.case

@@ -24,6 +24,7 @@ class ImageStack {
 
   // What this rank keeps, which is nothing unless it is a collector.
   [[nodiscard]] const Image& own_strip() const { return sum_; }
+  [[nodiscard]] Image& own_strip() { return sum_; }
   // Only rank 0's result is filled in.
   [[nodiscard]] Image gather() const;
 

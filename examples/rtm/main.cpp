@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <optional>
 
+#include "checkpoint.h"
 #include "earth_model.h"
 #include "picture.h"
 #include "segy_file.h"
@@ -20,6 +21,7 @@ struct Options {
   int late_ms = 20;
   std::string output = "rtm.png";
   std::string segy;
+  std::string checkpoint;
 };
 
 Options parse_options(int argc, char** argv, int rank) {
@@ -34,6 +36,8 @@ Options parse_options(int argc, char** argv, int rank) {
       ->check(CLI::NonNegativeNumber);
   app.add_option("--output", options.output, "The PNG file to write");
   app.add_option("--segy", options.segy, "A SEG-Y file to write as well");
+  app.add_option("--checkpoint", options.checkpoint,
+                 "A file to save the work in, and to resume from");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -79,7 +83,10 @@ void migrate(const Options& options, int rank, int ranks) {
   const Field<float> blurred_earth = blurred(true_earth);
   ImageStack stack(rank, ranks, options.collectors, std::chrono::milliseconds(options.late_ms));
 
-  for (int done = 0; done < options.shots;) {
+  const Checkpoint checkpoint(options.checkpoint, options.shots, rank);
+  int done = checkpoint.load(stack.own_strip());
+  if (rank == 0 && done > 0) std::printf("resuming after %d shots\n", done);
+  while (done < options.shots) {
     const int busy_teams = std::min(team.count(), options.shots - done);
     std::optional<Shot> shot;
     if (team.number() < busy_teams) {
@@ -92,6 +99,7 @@ void migrate(const Options& options, int rank, int ranks) {
       check_stability(contribution);
     }
     done += busy_teams;
+    checkpoint.save(done, stack.own_strip());
     if (rank == 0) show_progress(done, options.shots, MPI_Wtime() - start);
   }
 

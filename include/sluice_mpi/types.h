@@ -52,11 +52,19 @@ typedef int MPI_Datarep_conversion_function(void*, MPI_Datatype, int, void*, MPI
 typedef int MPI_Datarep_conversion_function_c(void*, MPI_Datatype, MPI_Count, void*, MPI_Offset,
                                               void*);
 
+/* MPICH's callbacks that have a state of their own, which its C++ bindings use */
+typedef void MPIX_User_function_x(void* in, void* in_out, MPI_Count, MPI_Datatype, void* state);
+typedef void MPIX_Comm_errhandler_function_x(MPI_Comm, int code, void* state);
+typedef void MPIX_File_errhandler_function_x(MPI_File, int code, void* state);
+typedef void MPIX_Destructor_function(void* state);
+
 /* The rest serves unsupported functions only, so that programs which mention them compile. */
 typedef int MPI_Session;
 typedef int MPI_Win;
 typedef MPI_Handler_function MPI_Win_errhandler_function, MPI_Win_errhandler_fn;
 typedef MPI_Handler_function MPI_Session_errhandler_function, MPI_Session_errhandler_fn;
+typedef MPIX_Comm_errhandler_function_x MPIX_Win_errhandler_function_x;
+typedef MPIX_Comm_errhandler_function_x MPIX_Session_errhandler_function_x;
 typedef MPI_Copy_function MPI_Win_copy_attr_function;
 typedef MPI_Delete_function MPI_Win_delete_attr_function;
 typedef struct sluice_tool_object* MPI_T_enum;

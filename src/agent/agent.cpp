@@ -1,11 +1,13 @@
 #include "agent/agent.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/wait.h>
 
 #include "agent/core_supply.h"
 #include "agent/crash_watch.h"
+#include "agent/inbox_watch.h"
 #include "agent/network.h"
 #include "agent/shared_ranks.h"
 #include "agent/socket_exchange.h"
@@ -19,7 +21,6 @@
 #include "os/scheduling.h"
 #include "os/spin.h"
 #include "os/time_namespace.h"
-#include "protocol/common/datagram.h"
 #include "protocol/common/rdma_key.h"
 
 namespace sluice {
@@ -37,22 +38,22 @@ HostLoad load_of(const AgentSetup& setup) {
           .quota = os::cpu_quota()};
 }
 
+// Wrapper scripts use the numbers up to 9, as in `exec 7> log`.
+os::FileDescriptor out_of_a_shells_way(const os::FileDescriptor& fd) {
+  return os::FileDescriptor(
+      os::checked(fcntl(fd.get(), F_DUPFD_CLOEXEC, 10), "copying a descriptor"));
+}
+
 os::CpuSet union_of(std::span<const os::CpuSet> sets) {
   os::CpuSet all;
   for (const os::CpuSet& each : sets) all.add(each);
   return all;
 }
 
-// Where ranks share cores, a system call and a wake-up for each message would cost more than the
-// agent's batches do.
-shm::ShortcutFacts shortcut_facts(const AgentSetup& setup, shm::CoreSupply cores) {
-  if (!setup.listener) return {};
-  shm::ShortcutFacts facts{.are_allowed = setup.job.shortcuts && cores != shm::CoreSupply::kShort,
-                           .key = shortcut_key(setup.key)};
-  socklen_t length = sizeof facts.interface;
-  os::checked(getsockname(setup.listener.get(), &facts.interface.any, &length), "getsockname");
-  facts.interface.set_port(0);
-  return facts;
+// Where ranks share cores, none of them spins, and so none would pump.
+LaneLimits lane_limits(const AgentSetup& setup, shm::CoreSupply cores) {
+  if (!setup.job.lanes || cores == shm::CoreSupply::kShort) return {};
+  return LaneLimits::for_machine(setup.job, setup.self);
 }
 
 shm::MachineFacts facts_of(const AgentSetup& setup) {
@@ -63,7 +64,9 @@ shm::MachineFacts facts_of(const AgentSetup& setup) {
           .agent_birth = os::birth_of_this_process(),
           .cores = cores,
           .bound_to = union_of(setup.rank_cpus),
-          .shortcuts = shortcut_facts(setup, cores),
+          .lanes = lane_limits(setup, cores),
+          .another_agent = setup.addresses.size() > 1 ? setup.addresses[setup.self == 0 ? 1 : 0]
+                                                      : os::SocketAddress{},
           .rdma_key = setup.job.bulk.uses_libfabric ? rdma::key_for_tags(setup.key) : link::Key{},
           .grace = setup.grace,
           .agent_is_supervised = setup.is_supervised,
@@ -78,14 +81,16 @@ struct Agent::Parts {
   Parts(AgentSetup setup, os::EventLoop& event_loop)
       : loop(event_loop),
         all_have_called_init(!setup.rank_pids.empty()),
-        segment_fd(shm::Segment::create(facts_of(setup))),
+        while_starting(std::move(setup.while_starting)),
+        segment_fd(out_of_a_shells_way(shm::Segment::create(facts_of(setup)))),
         segment(segment_fd.get()),
-        bell(os::make_agent_bell()),
+        bell(out_of_a_shells_way(os::make_agent_bell())),
         ranks(segment, !setup.owner_fails_ranks,
               [this](std::int32_t index) { return crashes.is_runnable(index); }),
         crashes(segment, setup.rank_pids),
         network(loop, std::move(setup.listener), setup.addresses),
-        sockets(loop, segment, network),
+        lanes(loop, segment, network),
+        sockets(loop, segment, network, lanes),
         machine({.job = setup.job,
                  .self = setup.self,
                  .key = setup.key,
@@ -96,13 +101,12 @@ struct Agent::Parts {
                  .has_path_to_root = setup.has_path_to_root,
                  .is_late = setup.is_late},
                 network, ranks, os::now()) {
-    SLUICE_CHECK(setup.addresses.size() <= segment.addresses().size());
-    std::ranges::copy(setup.addresses, segment.addresses().begin());
     os::mark_as_ours(segment_fd.get());
     os::mark_as_ours(bell.get());
     segment.agent().heartbeat.store(os::now());
     network.serve(machine.links());
     sockets.serve(machine.open_broker(sockets));
+    if (segment.facts().lanes.slots > 0) machine.open_lanes(segment.lanes(), lanes, lanes);
     // Edge-triggered, so that it never has to be read.
     loop.add(bell.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {});
     // Among --local-nodes, only our own ranks can tell us when their cores are free.
@@ -114,27 +118,25 @@ struct Agent::Parts {
   }
   ~Parts() { loop.remove(bell.get()); }
 
-  // With a rank on every core, the agent spins only on the core of a rank that is waiting, and
-  // hands it back whenever that rank has something to read. Beside a rank that computes it sleeps,
-  // since a sleeper that is woken preempts that rank, where one that has yielded waits its turn.
+  // With a rank on every core, the agent spins only on the core of a rank that is waiting and has
+  // nothing to read. Otherwise it sleeps. A yield would not do: it reaches no process of another
+  // session, and one that has yielded waits its turn where a sleeper that is woken preempts.
   bool can_spin() {
     if (segment.facts().cores != shm::CoreSupply::kForRanks) {
       return segment.facts().cores == shm::CoreSupply::kForAll;
     }
     const std::optional<std::int32_t> lender = ranks.find_waiter_on(sched_getcpu());
-    if (lender && ranks.has_something_to_read(*lender)) hand_core_back_to(*lender);
-    return lender.has_value();
+    return lender &&
+           (!ranks.has_something_to_read(*lender) || (*lender == 0 && leave_first_rank()));
   }
 
   // The first rank leads the others in collectives, so it is needed just when the agent is. Its
   // core is not forbidden, though: while that rank is away it may be the only idle one.
-  void hand_core_back_to(std::int32_t index) {
-    if (index == 0 && first_ranks_cpus && last_turn >= next_move) {
-      next_move = last_turn + kMoveInterval;
-      segment.facts().bound_to.move_calling_thread_off(*first_ranks_cpus);
-    } else {
-      sched_yield();
-    }
+  bool leave_first_rank() {
+    if (!first_ranks_cpus || last_turn < next_move) return false;
+    next_move = last_turn + kMoveInterval;
+    segment.facts().bound_to.move_calling_thread_off(*first_ranks_cpus);
+    return true;
   }
 
   // Spins for one turn, or sleeps. The agent sets `agent_asleep` before its last look for work, so
@@ -145,13 +147,16 @@ struct Agent::Parts {
       if (!ranks.has_work_for(machine) || ++turns_without_polling % 4 == 0) loop.run_once({});
       return;
     }
-    shm::Flag& asleep = segment.machine().agent_asleep;
+    Flag& asleep = segment.machine().agent_asleep;
     asleep.store(true);
-    loop.run_once(ranks.has_work_for(machine) ? Time{} : std::min(deadline, machine.deadline()));
+    loop.run_once(ranks.has_work_for(machine)
+                      ? Time{}
+                      : std::min({deadline, machine.deadline(), inboxes.deadline()}));
     asleep.store(false, std::memory_order_relaxed);
   }
 
   void do_what_is_due() {
+    shm::show_core(segment.machine().agent_runs_on, sched_getcpu() + 1);
     bool moved_packets = ranks.wake_receivers();
     last_turn = os::now();
     segment.agent().heartbeat.store(last_turn, std::memory_order_relaxed);
@@ -160,19 +165,28 @@ struct Agent::Parts {
       next_audit = last_turn + kAuditInterval;
     }
     ranks.read_news(machine, last_turn);
+    inboxes.advance(last_turn);
     watch_for_crashes();
     moved_packets |= ranks.read_outboxes(machine, last_turn);
     machine.advance(last_turn);
+    if (while_starting) watch_start();
     moved_packets |= ranks.wake_receivers();
     ranks.note_own_waits(last_turn);
     if (moved_packets) spin.emplace(waits);
+  }
+
+  void watch_start() {
+    const bool is_last = segment.agent().started.load() || machine.has_ended();
+    while_starting(machine, last_turn);
+    if (is_last) while_starting = nullptr;
   }
 
   void watch_for_crashes() {
     if (machine.has_ended()) return;
     crashes.meet_new_programs();
     if (const auto crash = crashes.find_crash(last_turn)) {
-      on_rank_gone(crash->rank, crash->exit_code, crash->how);
+      on_rank_gone(crash->rank, crash->exit_code, crash->how,
+                   crash->was_killed && !segment.agent().finalized.load());
       last_turn = os::now();
     }
   }
@@ -196,12 +210,15 @@ struct Agent::Parts {
 
   os::EventLoop& loop;
   const bool all_have_called_init;  // under another launcher, that is how they came to us
+  std::function<void(Machine&, Time)> while_starting;
   os::FileDescriptor segment_fd;
   shm::Segment segment;
   os::FileDescriptor bell;
   SharedRanks ranks;
+  InboxWatch inboxes{segment};
   CrashWatch crashes;
   Network network;
+  LaneExchange lanes;
   SocketExchange sockets;
   Machine machine;
   Time last_turn{};
@@ -253,7 +270,7 @@ void Agent::expect_ranks_to_have_joined() {
   const int world_rank = machine().config().world_rank(*rank);
   machine().fail(fmt::format("rank {} has been stopped for more than {}", world_rank,
                              machine().config().job.silence_limit.text()),
-                 1, os::now());
+                 1, os::now(), Blame::on_rank());
 }
 
 pid_t Agent::wrapped_program(RankId rank) const { return parts_->crashes.wrapped_program(rank); }
@@ -280,14 +297,8 @@ void Agent::expect_lost_filters() { parts_->segment.agent().was_signalled.store(
 
 bool Agent::has_lost_a_filter() const { return parts_->segment.machine().has_lost_a_filter.load(); }
 
-std::vector<ino_t> Agent::unread_pipes() const {
-  std::vector<ino_t> pipes;
-  for (std::int32_t index = 0; index < parts_->segment.rank_count(); ++index) {
-    for (const auto& word : parts_->segment.board(index).unread_pipes) {
-      if (const ino_t pipe = word.load()) pipes.push_back(pipe);
-    }
-  }
-  return pipes;
+bool Agent::has_entered_init(RankId rank) const {
+  return parts_->segment.board(rank - parts_->segment.first_rank()).pid.load() != 0;
 }
 
 void Agent::fail_ranks(const std::string& cause) {

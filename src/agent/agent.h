@@ -42,6 +42,8 @@ struct AgentSetup {
   Duration start_timeout = default_start_timeout(job.shape.nodes);  // for the links to come up
   bool has_path_to_root = false;                                    // see MachineConfig
   bool is_late = false;                                             // likewise
+  // Called at each turn, for the last time when the job has started or failed. It may fail the job.
+  std::function<void(Machine&, Time now)> while_starting;
 };
 
 class Agent {
@@ -69,7 +71,6 @@ class Agent {
   // From now on a program outlives a filter of its output; see rank/lost_filter.h.
   void expect_lost_filters();
   bool has_lost_a_filter() const;
-  std::vector<ino_t> unread_pipes() const;
   // Makes the ranks' MPI calls fail, for an owner that has set `owner_fails_ranks`.
   void fail_ranks(const std::string& cause);
 
@@ -77,6 +78,7 @@ class Agent {
   void turn(Time deadline);
 
   Machine& machine();
+  bool has_entered_init(RankId rank) const;
   bool has_started() const;    // every rank of the job has called MPI_Init, or has exited
   bool has_finalized() const;  // and likewise MPI_Finalize
   // Call before printing the failure. False if a rank that had given up on us has told the user.

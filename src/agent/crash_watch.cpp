@@ -94,7 +94,7 @@ std::optional<CrashWatch::Crash> CrashWatch::look_at(std::int32_t index) const {
   const std::optional<int> status = os::wait_status_of(program.pid, program.pidfd);
   if (life == Life::kEnded) {
     if (!status) return Crash{rank, 0, "ended"};
-    return Crash{rank, os::exit_code_of(*status), os::describe_exit(*status)};
+    return Crash{rank, os::exit_code_of(*status), os::describe_exit(*status), WIFSIGNALED(*status)};
   }
   if (!status || !WIFSIGNALED(*status)) return Crash{rank, 1, "crashed and is writing a core dump"};
   return Crash{rank, os::exit_code_of(*status),

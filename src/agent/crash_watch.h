@@ -20,7 +20,8 @@ class CrashWatch {
   struct Crash {
     RankId rank;
     int exit_code;
-    std::string how;  // completes "rank 5 ..."
+    std::string how;         // completes "rank 5 ..."
+    bool was_killed = true;  // unless it is known to have exited
   };
 
   // With no pids given, the ranks are our descendants, and each tells its pid in MPI_Init.

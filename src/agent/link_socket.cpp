@@ -31,6 +31,13 @@ bool allows_our_buffer(const char* limit_file) {
   return limit >= kSocketBufferBytes;
 }
 
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info;
+}
+
 }  // namespace
 
 void prepare_link_listener(int listener) {
@@ -103,6 +110,17 @@ void discard_backlog(int socket) {
   const linger none{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &none, sizeof none);
 }
+
+void reset_for_all_holders(int socket) {
+  const sockaddr nobody{.sa_family = AF_UNSPEC};
+  if (connect(socket, &nobody, sizeof nobody) < 0) shutdown(socket, SHUT_RDWR);
+}
+
+Duration shortest_round_trip(int socket) {
+  return std::chrono::microseconds(info_of(socket).tcpi_min_rtt);
+}
+
+bool has_segments_in_flight(int socket) { return info_of(socket).tcpi_unacked > 0; }
 
 void discard_input(int socket) {
   // With MSG_TRUNC, TCP drops the bytes and never touches the buffer.

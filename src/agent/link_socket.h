@@ -1,6 +1,7 @@
 // The socket options of a link's TCP connections.
 #pragma once
 
+#include "base/types.h"
 #include "os/file_descriptor.h"
 #include "os/socket_address.h"
 
@@ -20,6 +21,12 @@ int pending_error(int socket);
 // If more than a handshake is still on its way, makes the close a reset. Otherwise the kernel would
 // keep those bytes, and the peer its end, for as long as the path drops them.
 void discard_backlog(int socket);
+
+// Resets a connection that other processes hold too, and discards what it has yet to send.
+void reset_for_all_holders(int socket);
+
+Duration shortest_round_trip(int socket);
+bool has_segments_in_flight(int socket);
 
 // Closing a socket with unread input resets it, and discards what it has yet to send.
 void discard_input(int socket);

@@ -199,6 +199,10 @@ void Network::serve(LinkSet& links) {
                        [&links](ConstBytes datagram) { links.on_datagram(datagram, os::now()); });
 }
 
+Duration Network::round_trip_of(ConnectionId connection) const {
+  return shortest_round_trip(parts_->sockets.at(connection).fd.get());
+}
+
 os::FileDescriptor Network::give_away(ConnectionId connection) {
   auto entry = parts_->sockets.extract(connection);
   SLUICE_CHECK(entry);

@@ -26,6 +26,8 @@ class Network : public Wire {
   // Starts passing the sockets' events on.
   void serve(LinkSet& links);
 
+  // The shortest that the kernel has seen on it.
+  Duration round_trip_of(ConnectionId connection) const;
   // The links and their guests hear no more of this connection.
   os::FileDescriptor give_away(ConnectionId connection);
 

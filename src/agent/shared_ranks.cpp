@@ -39,6 +39,7 @@ bool SharedRanks::deliver(const PacketHeader& header, ConstBytes payload) {
   if (!room) return false;
   if (!payload.empty()) std::memcpy(room->payload.data(), payload.data(), payload.size());
   const auto [urgency, packets] = shm::PacketRing::commit(*room, header);
+  if (const auto counts = segment_.delivered_by_agent(); !counts.empty()) ++counts[header.source];
 
   shm::PacketRing::Wakeup& owed = owed_wakeups_[index];
   if (owed.packets == 0) receivers_.push_back(index);
@@ -55,15 +56,6 @@ bool SharedRanks::wake_receivers() {
   }
   receivers_.clear();
   return true;
-}
-
-PoolPressure SharedRanks::pool_pressure() const {
-  PoolPressure highest = PoolPressure::kLow;
-  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
-    highest =
-        std::max(highest, segment_.board(index).pool_pressure.load(std::memory_order_relaxed));
-  }
-  return std::min(highest, PoolPressure::kCritical);
 }
 
 void SharedRanks::set_stopped(bool stopped) {
@@ -109,6 +101,7 @@ JobTotals SharedRanks::totals() const {
     counters = segment_.board(index).counters.load().value_or(counters);
     totals.add(segment_.first_rank() + index, counters);
   }
+  totals.ranks.merge(lane_counters_);
   totals.agent_peak_rss_bytes = peak_resident_bytes();
   return totals;
 }
@@ -144,8 +137,11 @@ void SharedRanks::read_news(Machine& machine, Time now) {
             ? segment_.failure_cause()
             : fmt::format("the agent of machine {} was silent for more than {}",
                           segment_.facts().node, segment_.facts().job.silence_limit.text()),
-        1, now);
+        1, now, segment_.failure_is_stray() ? Blame{} : Blame::on_machine(segment_.facts().node));
   }
+  if (machine.has_damaged_lane() && !machine.failure())
+    machine.fail(shm::damage_to("a lane"), 1, now);
+  lane_counters_ = machine.lane_counters();
   if (!shared.has_news.load() || !shared.has_news.exchange(false)) return;
   closed_ranks_.clear();
   for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {

@@ -31,7 +31,7 @@ class SharedRanks final : public LocalRanks {
 
   bool deliver(const PacketHeader& header, ConstBytes payload) override;
   std::vector<RankId> closed_ranks() const override { return closed_ranks_; }
-  PoolPressure pool_pressure() const override;
+  PoolPressure pool_pressure() const override { return segment_.highest_pool_pressure(); }
   void set_stopped(bool stopped) override;
   void on_recovered(RankId rank) override;
   Time read_clock() const override { return os::now(); }
@@ -89,6 +89,7 @@ class SharedRanks final : public LocalRanks {
   std::int32_t outboxes_in_use_;
   Time began_;
   mutable std::vector<Known> known_;
+  RankCounters lane_counters_;  // the agent's own
   std::vector<RankId> closed_ranks_;
   std::vector<shm::PacketRing::Wakeup> owed_wakeups_;
   std::vector<std::int32_t> receivers_;

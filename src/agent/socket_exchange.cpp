@@ -24,10 +24,12 @@ shm::SocketName SocketExchange::make_name() {
   return name;
 }
 
-SocketExchange::SocketExchange(os::EventLoop& loop, const shm::Segment& segment, Network& network)
+SocketExchange::SocketExchange(os::EventLoop& loop, const shm::Segment& segment, Network& network,
+                               LaneExchange& lanes)
     : loop_(loop),
       segment_(segment),
       network_(network),
+      lanes_(lanes),
       // The job cannot do without its links, so they must never run short because of us.
       most_descriptors_(static_cast<std::size_t>(sysconf(_SC_OPEN_MAX)) / 4),
       line_by_index_(segment.rank_count(), -1) {}
@@ -83,6 +85,10 @@ void SocketExchange::read_line(int fd) {
   const ssize_t bytes = recv(fd, &request, sizeof request, 0);
   if (bytes < 0 && (errno == EAGAIN || errno == EINTR)) return;
   std::optional<RankId>& rank = lines_.at(fd).rank;
+  if (bytes == sizeof request && !rank && request.kind == Kind::kWantLanes) {
+    loop_.remove(fd);
+    return lanes_.add_line(request.rank, std::move(lines_.extract(fd).mapped().socket));
+  }
   if (bytes != sizeof request || rank.has_value() == (request.kind == Kind::kIntroduce)) {
     return drop_line(fd);
   }

@@ -11,6 +11,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "agent/lane_exchange.h"
 #include "agent/network.h"
 #include "protocol/agent/connection/connection_broker.h"
 #include "shm/segment.h"
@@ -22,7 +23,8 @@ class SocketExchange final : public RankSockets {
   // A name for the local socket that no other process can have guessed.
   static shm::SocketName make_name();
 
-  SocketExchange(os::EventLoop& loop, const shm::Segment& segment, Network& network);
+  SocketExchange(os::EventLoop& loop, const shm::Segment& segment, Network& network,
+                 LaneExchange& lanes);
   ~SocketExchange() override;
 
   // Starts passing the ranks' requests on.
@@ -53,6 +55,7 @@ class SocketExchange final : public RankSockets {
   os::EventLoop& loop_;
   const shm::Segment& segment_;
   Network& network_;
+  LaneExchange& lanes_;
   ConnectionBroker* broker_ = nullptr;
   os::FileDescriptor listener_;
   std::size_t most_descriptors_;

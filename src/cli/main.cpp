@@ -5,7 +5,6 @@
 
 #include "cli/check/check_command.h"
 #include "cli/run/mpiexec_command.h"
-#include "cli/run/program_list.h"
 #include "cli/run/run_command.h"
 #include "cli/subcommand.h"
 #include "launch/hosted/hosted.h"
@@ -13,6 +12,8 @@
 #include "launch/process/program.h"
 #include "launch/process/signals.h"
 #include "launch/run.h"
+#include "launch/starters/starter.h"
+#include "os/close_range.h"
 #include "pmi/meeting.h"
 
 namespace sluice::cli {
@@ -35,7 +36,7 @@ Usage: sluice COMMAND [ARG...]
 Examples:
   sluice run -n 64 --pool 1M --report run.json ./migrate
   export LD_LIBRARY_PATH=$(sluice --libdir) LD_AUDIT=$(sluice --libdir)/libsluice-redirect.so
-  srun --mpi=pmi2 -n 4096 ./migrate
+  srun --mpi=pmi2 --kill-on-bad-exit -n 4096 ./migrate
   SLUICE_POOL=1M mpiexec.mpich -hosts a,b -n 64 ./migrate
 
 See also: sluice COMMAND --help, man sluice
@@ -49,6 +50,9 @@ void mpiexec(const Arguments& arguments) {
   if (const auto request = translate_mpiexec(arguments)) run(*request);
 }
 
+// A helper that a rank starts may outlive it, and must not keep its pipes and locks.
+void close_the_programs_files() { os::close_from(pmi::kLentLauncherSocket + 1); }
+
 void dispatch(const std::string& own_name, const Arguments& arguments) {
   if (own_name.starts_with("mpiexec") || own_name.starts_with("mpirun")) {
     mpiexec(arguments);
@@ -56,9 +60,9 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
   }
   const std::string command = arguments.empty() ? "" : arguments.front();
   if (command == "run") {
-    run({.arguments = {arguments.begin() + 1, arguments.end()}, .as_typed = arguments});
-  } else if (command == kMpiexecCommand) {
-    mpiexec({arguments.begin() + 1, arguments.end()});
+    run({.arguments = {arguments.begin() + 1, arguments.end()}});
+  } else if (command == launch::kKeeperCommand) {
+    launch::run_keeper();
   } else if (command == "status") {
     show_status({arguments.begin() + 1, arguments.end()});
   } else if (command == "report") {
@@ -66,10 +70,13 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
   } else if (command == "check") {
     check_path({arguments.begin() + 1, arguments.end()});
   } else if (command == pmi::kAgentCommand) {
+    close_the_programs_files();
     launch::run_hosted_agent(options_from_environment);
   } else if (command == pmi::kBridgeCommand) {
+    close_the_programs_files();
     launch::run_pmix_bridge();
   } else if (command == pmi::kSentinelCommand) {
+    close_the_programs_files();
     launch::run_sentinel();
   } else if (command == "--libdir") {
     fmt::print("{}\n", launch::own_library_directory());
@@ -89,8 +96,7 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
 
 int main(int argc, char** argv) {
   try {
-    sluice::cli::dispatch(std::filesystem::path(argv[0]).filename(),
-                          sluice::cli::restore_colons({argv + 1, argv + argc}));
+    sluice::cli::dispatch(std::filesystem::path(argv[0]).filename(), {argv + 1, argv + argc});
     sluice::cli::flush_output();
     return 0;
   } catch (const std::exception& error) {

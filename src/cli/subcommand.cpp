@@ -6,16 +6,25 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/text.h"
 #include "launch/run_options.h"
 
 namespace sluice::cli {
+
+void trim_variables_of(const CLI::App& app) {
+  for (const CLI::Option* option : app.get_options()) {
+    const std::string name = option->get_envname();
+    const char* const value = name.empty() ? nullptr : std::getenv(name.c_str());
+    if (value) setenv(name.c_str(), std::string(trimmed(value)).c_str(), 1);
+  }
+}
 
 std::string take_secret_from_environment() {
   constexpr const char* kName = "SLUICE_SECRET";
   char* const value = std::getenv(kName);
   if (value == nullptr) return "";
-  std::string secret = value;
-  explicit_bzero(value, secret.size());
+  std::string secret(trimmed(value));
+  explicit_bzero(value, std::strlen(value));
   unsetenv(kName);
   return secret;
 }
@@ -29,7 +38,7 @@ std::string read_secret_file(const std::string& path) {
     launch::refuse_usage(fmt::format("cannot read --secret-file {}: {}", path, strerror(errno)));
   }
   secret.resize(file.gcount());
-  while (secret.ends_with('\n') || secret.ends_with('\r')) secret.pop_back();
+  secret = std::string(trimmed(secret));
   if (secret.empty()) {
     launch::refuse_usage(fmt::format("--secret-file {} is empty; put a secret in it", path));
   }

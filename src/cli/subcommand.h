@@ -15,8 +15,12 @@ namespace sluice::cli {
 void show_status(const std::vector<std::string>& arguments);
 void show_report(const std::vector<std::string>& arguments);
 
+// A variable from a file of settings may end in that file's line end.
+void trim_variables_of(const CLI::App& app);
+
 // False if the user asked for help, and has had it. Throws LaunchError.
 inline bool parse_arguments(CLI::App& app, const std::vector<std::string>& arguments) {
+  trim_variables_of(app);
   try {
     app.parse(std::vector(arguments.rbegin(), arguments.rend()));
     return true;

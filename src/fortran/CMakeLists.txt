@@ -1,20 +1,18 @@
 # The Fortran layer: include/mpif.h, the modules beside it, and lib/libmpichfort.so.12. That has the
 # name and the symbols of MPICH's, so programs that were built against MPICH load it too.
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
-# Not one of CMake's languages, since the C++ compiler's options, such as clang's, are not for it.
-find_program(GFORTRAN gfortran REQUIRED)
 
 set(include_folder ${CMAKE_BINARY_DIR}/include)
 set(tool_folder ${CMAKE_BINARY_DIR}/libexec/fortran)
 configure_file(compiling/f951.sh ${tool_folder}/f951 COPYONLY)
 configure_file(compiling/inspect.awk ${tool_folder} COPYONLY)
-configure_file(compiling/redeclare.awk ${tool_folder} COPYONLY)
 file(GLOB generator CONFIGURE_DEPENDS generator/*.py)
 add_custom_command(OUTPUT entry_points.cpp modules.f90 ${include_folder}/mpif.h
                           ${tool_folder}/calls.txt
-                   COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/generator/generate.py
+                   COMMAND ${CMAKE_COMMAND} -E env PYTHONPATH=${PROJECT_SOURCE_DIR}/src/mpi/interface
+                           ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/generator/generate.py
                            . ${include_folder} ${tool_folder}
-                   DEPENDS ${generator} functions.txt ${PROJECT_SOURCE_DIR}/include/sluice_mpi/constants.h)
+                   DEPENDS ${generator} ${interface_sources} ${include_folder}/sluice_mpi/constants.h
+                           ${include_folder}/sluice_mpi/newer_constants.h)
 add_custom_command(OUTPUT modules.o
                    BYPRODUCTS ${include_folder}/mpi.mod ${include_folder}/mpi_f08.mod
                    COMMAND ${GFORTRAN} -O2 -fPIC -J${include_folder} -c modules.f90 -o modules.o
@@ -33,7 +31,7 @@ configure_file(packing_stubs.ld ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-pack
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(mpichfort SHARED ${sources} entry_points.cpp modules.o)
 target_include_directories(mpichfort PRIVATE ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(mpichfort PRIVATE mpich gfortran ${CMAKE_DL_LIBS})
+target_link_libraries(mpichfort PRIVATE mpich gfortran Threads::Threads ${CMAKE_DL_LIBS})
 sluice_use_private_cxx_library(mpichfort)
 target_link_options(mpichfort PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                     LINKER:-z,nodelete) # requests and keys refer to its code

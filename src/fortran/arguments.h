@@ -30,7 +30,7 @@ class AnyPointer {
 std::string trimmed(const char* characters, std::size_t length);
 std::string trimmed_at_end(const char* characters, std::size_t length);
 
-// These two are made as temporaries in a call, and give Fortran the result when it has returned.
+// These are made as temporaries in a call, and give Fortran the result when it has returned.
 
 // Has room for any string that C returns. The variable keeps its value if C writes nothing.
 class OutputString {
@@ -58,6 +58,18 @@ class OutputFile {
  private:
   int* variable_;
   MPI_File in_c_;
+};
+
+class OutputStorage {
+ public:
+  explicit OutputStorage(void* variable) : variable_(static_cast<void**>(variable)) {}
+  ~OutputStorage() { *variable_ = f08_storage(*variable_); }
+  OutputStorage(const OutputStorage&) = delete;
+  OutputStorage& operator=(const OutputStorage&) = delete;
+  operator void*() { return variable_; }  // NOLINT(google-explicit-constructor)
+
+ private:
+  void** variable_;
 };
 
 }  // namespace sluice::fortran

@@ -2,6 +2,8 @@
 
 #include <limits>
 
+#include "fortran/freed_buffers.h"
+#include "fortran/packing.h"
 #include "fortran/send_copy.h"
 
 namespace sluice::fortran {
@@ -14,7 +16,16 @@ struct Refused {
 
 }  // namespace
 
+int refuse_gaps(const mpi::FortranCall& call) {
+  return mpi::MPII_Refuse(
+      &call, MPI_ERR_BUFFER,
+      "the buffer is a pointer to a component, as after p => points%x, for which "
+      "gfortran may pass other elements, or a polymorphic array, which looks the "
+      "same; rebuild with points%x itself, or with a copy");
+}
+
 int Arrays::run(const Call& call, FunctionRef<int(Arrays&)> body) {
+  forget_doubts();
   try {
     Arrays arrays(call);
     const int code = body(arrays);
@@ -39,30 +50,34 @@ Arrays::~Arrays() {
 }
 
 void* Arrays::buffer(const Descriptor& array, Access access) {
+  if (array.is_contiguous_variable()) return array.base;
   const std::optional<mpi::ArraySection> section = array.section();
   if (!section) return array.base;
-  const bool goes_too_soon = array.is_temporary() && call_.lifetime != Lifetime::kCall;
-  if (goes_too_soon && (access == Access::kWrite || call_.lifetime == Lifetime::kPersistent)) {
+  const bool may_go_too_soon = array.may_be_temporary() && call_.lifetime != Lifetime::kCall;
+  if (may_go_too_soon && (access == Access::kWrite || call_.lifetime != Lifetime::kRequest)) {
+    // If it is a temporary after all, the job ends when the compiler frees it.
+    if (call_.request && section->is_contiguous() && !is_on_stack(array.base) && sees_every_free())
+      return array.base;
     refuse(MPI_ERR_BUFFER,
            "the buffer is a copy that the compiler discards when this call returns, as it makes of "
            "points%x; pass a whole array or a section such as a(2,:), and rebuild with Sluice's "
            "mpifort and gfortran 12 or later");
   }
-  if (section->is_contiguous() && !goes_too_soon) return array.base;
+  if (section->is_contiguous() && !may_go_too_soon) return array.base;
   if (!copies_) copies_ = std::make_unique<SectionCopies>();
-  return copies_->add(*section, access);
+  return copies_->add(*section, access, array.is_made_of_words());
 }
 
 void* Arrays::storage(const Descriptor& array) const {
   const std::optional<mpi::ArraySection> section = array.section();
-  if (section && (!section->is_contiguous() || array.is_temporary())) {
+  if (section && (!section->is_contiguous() || array.may_be_temporary())) {
     refuse(MPI_ERR_BUFFER, "the buffer must be a contiguous array; rebuild the program with one");
   }
   return array.base;
 }
 
 void* Arrays::variable(const Descriptor& array) const {
-  if (array.section() && array.is_temporary()) {
+  if (array.section() && array.may_be_temporary()) {
     refuse(MPI_ERR_BUFFER,
            "the argument is a copy that the compiler discards when this call returns, as it makes "
            "of points%x; rebuild the program with one element, such as points(1)%x");
@@ -84,6 +99,18 @@ MPI_Count Arrays::most_items(const Descriptor& array, MPI_Datatype type) {
   return static_cast<MPI_Count>(1 + (section->bytes() - end_of_first) / extent);
 }
 
+// Making a datatype takes about as long as copying so many bytes. A message that reaches outside
+// its section is left for make_type() to refuse.
+bool Arrays::is_cheaper_to_copy(const mpi::ArraySection& section, MPI_Count count,
+                                MPI_Datatype type) const {
+  constexpr MPI_Count kMostBytes = 2048;
+  if (call_.lifetime != Lifetime::kCall || section.bytes() > kMostBytes || count < 1 ||
+      count > kMostBytes)
+    return false;
+  const auto [offset, bytes] = touched_by(count, type);
+  return offset >= 0 && bytes > 0 && offset + bytes <= section.bytes();
+}
+
 MPI_Datatype Arrays::make_type(const mpi::ArraySection& section, MPI_Count count,
                                MPI_Datatype type) {
   MPI_Datatype& made = types_.emplace_back(MPI_DATATYPE_NULL);
@@ -92,11 +119,14 @@ MPI_Datatype Arrays::make_type(const mpi::ArraySection& section, MPI_Count count
   return made;
 }
 
-void Arrays::check_start(const Descriptor& array) const {
-  if (array.type != Descriptor::kMisplaced) return;
-  refuse(MPI_ERR_BUFFER,
-         "the buffer is a section of strings of deferred length, which the compiler begins at the "
-         "wrong place; rebuild with its first string, or a copy");
+void Arrays::require_trusted(const Descriptor& array) const {
+  if (array.has_wide_span()) throw Refused{refuse_gaps(call_)};
+  if (array.may_be_c_pointer()) {
+    refuse(MPI_ERR_BUFFER,
+           "the buffer is a scalar C pointer, for which gfortran may pass what it points to, or a "
+           "scalar of class(*), which looks the same; rebuild with an array of one pointer, with "
+           "c_f_pointer if you mean that memory, or with select type");
+  }
 }
 
 void Arrays::refuse(int error_class, const char* why) const {

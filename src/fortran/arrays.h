@@ -1,9 +1,9 @@
-// The buffers of one call that takes descriptors: any call of mpi_f08, or a nonblocking one of the
-// mpi module. The call must act as if each section were contiguous. So a section becomes a datatype
-// where one count and one datatype describe the buffer, and is copied otherwise.
+// The buffers of one call that takes descriptors, as those of both modules do. The call must act as
+// if each section were contiguous. So a section becomes a datatype where one count and one datatype
+// describe the buffer, and is copied otherwise.
 //
 // The compiler's own temporaries cannot outlive the call, which is why MPI_SUBARRAYS_SUPPORTED is
-// false. One that a request only reads, and only once, is copied. Any other is refused.
+// false. One that a request only reads, and only once, is copied. Any other is an error.
 #pragma once
 
 #include <algorithm>
@@ -15,26 +15,31 @@
 namespace sluice::fortran {
 
 // For how long the buffers are in use.
-enum class Lifetime : std::uint8_t { kCall, kRequest, kPersistent };
+enum class Lifetime : std::uint8_t { kCall, kRequest, kPersistent, kEpoch };
+
+// Raises the error for an array with a wide span (see descriptor.h), and returns its code.
+int refuse_gaps(const mpi::FortranCall& call);
 
 class Arrays {
  public:
   struct Call : mpi::FortranCall {
     Lifetime lifetime;
-    const MPI_Request* request;  // once the call has succeeded; null with kCall
+    const MPI_Request* request;  // once the call has succeeded; null with kCall and kEpoch
   };
 
   // The body gets its buffers' addresses from the methods below, and makes the call. Both it and
   // this return the error code.
   static int run(const Call& call, FunctionRef<int(Arrays&)> body);
 
-  // This comes first for each buffer that holds data. See buffer_wrappers.cpp.
-  void check_start(const Descriptor& array) const;
+  // This comes first for each buffer that holds data. It refuses what gfortran may have described
+  // wrongly.
+  void require_trusted(const Descriptor& array) const;
 
   // The count of a blocking receive is only an upper bound, and programs often overstate it. It is
   // cut to the items that fit into the section, so that only a longer message is an error.
   template <class Count>
   static void limit_to(const Descriptor& array, Count& count, MPI_Datatype type) {
+    if (array.is_contiguous_variable()) return;
     count = static_cast<Count>(std::min<MPI_Count>(count, most_items(array, type)));
   }
 
@@ -42,12 +47,14 @@ class Arrays {
   template <class Count>
   void* message(const Descriptor& array, Access access, Count& count, MPI_Datatype& type,
                 bool has_a_peer) {
+    if (array.is_contiguous_variable()) return array.base;
     const std::optional<mpi::ArraySection> section = array.section();
     const bool is_read_later = access == Access::kRead && call_.lifetime == Lifetime::kRequest;
     if (!section || section->is_contiguous() || (is_read_later && array.is_transposed())) {
       return buffer(array, access);
     }
     if (!has_a_peer) return array.base;
+    if (is_cheaper_to_copy(*section, count, type)) return buffer(array, access);
     type = make_type(*section, count, type);
     count = 1;
     return array.base;
@@ -64,6 +71,8 @@ class Arrays {
  private:
   explicit Arrays(const Call& call) : call_(call) {}
   static MPI_Count most_items(const Descriptor& array, MPI_Datatype type);
+  bool is_cheaper_to_copy(const mpi::ArraySection& section, MPI_Count count,
+                          MPI_Datatype type) const;
   MPI_Datatype make_type(const mpi::ArraySection& section, MPI_Count count, MPI_Datatype type);
   [[noreturn]] void refuse(int error_class, const char* why) const;
 

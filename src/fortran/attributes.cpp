@@ -90,6 +90,19 @@ int type_get_attr(MPI_Datatype type, int key, MPI_Aint* value, int* flag) {
   return get(mpi::MPII_Type_get_attr, type, key, value, flag, ValueKind::kAddressInteger);
 }
 
+int win_create_keyval(MPI_Copy_function* copy, MPI_Delete_function* erase, int* key,
+                      MPI_Aint state) {
+  return create_key(MPI_Win_create_keyval, copy, erase, key, state);
+}
+
+int win_set_attr(MPI_Win window, int key, MPI_Aint value) {
+  return mpi::MPII_Win_set_attr(window, key, to_bits(value), ValueKind::kAddressInteger);
+}
+
+int win_get_attr(MPI_Win window, int key, MPI_Aint* value, int* flag) {
+  return get(mpi::MPII_Win_get_attr, window, key, value, flag, ValueKind::kAddressInteger);
+}
+
 int keyval_create(MPI_Copy_function* copy, MPI_Delete_function* erase, int* key, int state) {
   return create_key(MPI_Keyval_create, copy, erase, key, state);
 }

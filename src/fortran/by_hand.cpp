@@ -59,6 +59,11 @@ int buffer_detach(void* /*unused*/, int* size) {
   return MPI_Buffer_detach(&memory, size);
 }
 
+int comm_detach_buffer(MPI_Comm comm, void* /*unused*/, int* size) {
+  void* memory = nullptr;
+  return MPI_Comm_detach_buffer(comm, &memory, size);
+}
+
 // The callbacks get the program's own variable as their state, and programs count on that.
 int grequest_start(MPI_Grequest_query_function* query, MPI_Grequest_free_function* free,
                    MPI_Grequest_cancel_function* cancel, MPI_Aint* state, MPI_Request* request) {
@@ -83,6 +88,19 @@ int waitsome(int count, MPI_Request* requests, int* done, int* indices, MPI_Stat
 int testsome(int count, MPI_Request* requests, int* done, int* indices, MPI_Status* statuses) {
   return complete_some(done, indices,
                        [&] { return MPI_Testsome(count, requests, done, indices, statuses); });
+}
+
+int request_get_status_any(int count, const MPI_Request* requests, int* index, int* flag,
+                           MPI_Status* status) {
+  return complete_any(
+      index, [&] { return MPI_Request_get_status_any(count, requests, index, flag, status); });
+}
+
+int request_get_status_some(int count, const MPI_Request* requests, int* done, int* indices,
+                            MPI_Status* statuses) {
+  return complete_some(done, indices, [&] {
+    return MPI_Request_get_status_some(count, requests, done, indices, statuses);
+  });
 }
 
 int info_create_env(MPI_Info* info) { return MPI_Info_create_env(0, nullptr, info); }

@@ -12,6 +12,7 @@ int init();
 int init_thread(int required, int* provided);
 int f_sync_reg(void* buffer);
 int buffer_detach(void* unused, int* size);
+int comm_detach_buffer(MPI_Comm comm, void* unused, int* size);
 int grequest_start(MPI_Grequest_query_function* query, MPI_Grequest_free_function* free,
                    MPI_Grequest_cancel_function* cancel, MPI_Aint* state, MPI_Request* request);
 
@@ -20,6 +21,15 @@ int waitany(int count, MPI_Request* requests, int* index, MPI_Status* status);
 int testany(int count, MPI_Request* requests, int* index, int* flag, MPI_Status* status);
 int waitsome(int count, MPI_Request* requests, int* done, int* indices, MPI_Status* statuses);
 int testsome(int count, MPI_Request* requests, int* done, int* indices, MPI_Status* statuses);
+int request_get_status_any(int count, const MPI_Request* requests, int* index, int* flag,
+                           MPI_Status* status);
+int request_get_status_some(int count, const MPI_Request* requests, int* done, int* indices,
+                            MPI_Status* statuses);
+
+// MPICH 4.0's mpi_f08 has these under names that no standard has.
+inline int delete_error_class(int code) { return MPI_Remove_error_class(code); }
+inline int delete_error_code(int code) { return MPI_Remove_error_code(code); }
+inline int delete_error_string(int code) { return MPI_Remove_error_string(code); }
 
 int info_create_env(MPI_Info* info);
 int info_get(MPI_Info info, const char* key, int room, char* value, int* flag);
@@ -45,6 +55,10 @@ int type_create_keyval(MPI_Copy_function* copy, MPI_Delete_function* erase, int*
                        MPI_Aint state);
 int type_set_attr(MPI_Datatype type, int key, MPI_Aint value);
 int type_get_attr(MPI_Datatype type, int key, MPI_Aint* value, int* flag);
+int win_create_keyval(MPI_Copy_function* copy, MPI_Delete_function* erase, int* key,
+                      MPI_Aint state);
+int win_set_attr(MPI_Win window, int key, MPI_Aint value);
+int win_get_attr(MPI_Win window, int key, MPI_Aint* value, int* flag);
 int keyval_create(MPI_Copy_function* copy, MPI_Delete_function* erase, int* key, int state);
 int attr_put(MPI_Comm comm, int key, int value);
 int attr_get(MPI_Comm comm, int key, int* value, int* flag);

@@ -5,7 +5,7 @@ namespace sluice::fortran {
 std::optional<mpi::ArraySection> Descriptor::section() const {
   if (rank == 0 || !base) return std::nullopt;
   const auto step = span > 0 ? span : static_cast<std::ptrdiff_t>(element_bytes);
-  mpi::ArraySection section{base, may_be_polymorphic() ? step : element_bytes};
+  mpi::ArraySection section{base, element_bytes};
   if (section.run_bytes == 0) return std::nullopt;
   for (int index = 0; index < rank; ++index) {
     const auto& [stride, lower_bound, upper_bound] = dimensions[index];

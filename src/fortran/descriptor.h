@@ -19,10 +19,22 @@ struct Descriptor {
   // allocated or of assumed size.
   std::optional<mpi::ArraySection> section() const;
 
-  // Whether the array is a copy that the compiler discards when the call returns. It makes one for
-  // an expression, and for a part of each element, such as points%x. gfortran 12 counts the indices
-  // of a copy from 0, and those of the program's own arrays from 1, however they were declared.
-  bool is_temporary() const { return rank > 0 && dimensions[0].lower_bound == 0; }
+  // The compiler makes a copy of an expression, and of a part of each element, such as points%x,
+  // and discards it when the call returns. It counts the indices of a copy from 0, and those of the
+  // program's own arrays from 1. Only a pointer that a function returns keeps its own bounds.
+  bool may_be_temporary() const { return rank > 0 && dimensions[0].lower_bound == 0; }
+
+  // The usual case, in which the address is all that matters. It is quicker to find than section().
+  bool is_contiguous_variable() const {
+    std::ptrdiff_t elements = 1;
+    for (int index = 0; index < rank; ++index) {
+      const auto& [stride, lower_bound, upper_bound] = dimensions[index];
+      if (stride != elements) return false;
+      // The bounds of an array that is not allocated may be anything.
+      if (__builtin_mul_overflow(elements, upper_bound - lower_bound + 1, &elements)) return false;
+    }
+    return rank == 0 || (span == static_cast<std::ptrdiff_t>(element_bytes) && !may_be_temporary());
+  }
 
   // Whether the array is the result of TRANSPOSE, for which the compiler only swaps the strides of
   // the operand. Its bounds do not tell whether that operand is a temporary.
@@ -31,14 +43,23 @@ struct Descriptor {
            std::abs(dimensions[0].stride) > std::abs(dimensions[1].stride);
   }
 
-  // Then the span is the size of an element, and element_bytes only that of its declared type. A
-  // pointer to a component of a derived type looks the same; see buffer_wrappers.cpp for that.
-  bool may_be_polymorphic() const { return type == kDerived || type == kUnlimitedPolymorphic; }
+  // So it is for a pointer to a component, and for a polymorphic array of an extended type. The two
+  // look alike, and gfortran may begin a section of the first at the wrong place, without a trace.
+  bool has_wide_span() const {
+    return rank > 0 && span > static_cast<std::ptrdiff_t>(element_bytes) && section();
+  }
 
-  static constexpr std::uint8_t kUnknown = 0;
+  // gfortran may have put its value where its address belongs. A scalar of CLASS(*) looks the same.
+  bool may_be_c_pointer() const { return rank == 0 && base && type == kVoid; }
+
+  bool may_be_polymorphic() const { return type == kDerived || type == kClass || type == kVoid; }
+
+  bool is_made_of_words() const { return type < kDerived && element_bytes % 4 == 0; }
+
+  // The types of numbers and of LOGICAL come before these.
   static constexpr std::uint8_t kDerived = 5;
-  static constexpr std::uint8_t kUnlimitedPolymorphic = 10;
-  static constexpr std::uint8_t kMisplaced = 255;  // ours: it begins at the wrong place
+  static constexpr std::uint8_t kClass = 7;
+  static constexpr std::uint8_t kVoid = 10;
 
   std::byte* base;
   std::ptrdiff_t offset;

@@ -1,5 +1,7 @@
 #include "fortran/freed_buffers.h"
 
+#include <dlfcn.h>
+
 #include <algorithm>
 #include <atomic>
 #include <span>
@@ -24,6 +26,7 @@ struct WatchedBuffers {
 
 thread_local WatchedBuffers watched;
 std::atomic<Free*> replaced_free = nullptr;
+std::atomic<bool> has_met_another_free = false;
 
 }  // namespace
 
@@ -41,7 +44,15 @@ void forget_buffers() { watched.added = 0; }
 
 bool can_stand_in_for(Free* function) {
   Free* first = nullptr;
-  return function && (replaced_free.compare_exchange_strong(first, function) || first == function);
+  if (!function) return false;
+  if (replaced_free.compare_exchange_strong(first, function) || first == function) return true;
+  has_met_another_free = true;
+  return false;
+}
+
+bool sees_every_free() {
+  return !has_met_another_free &&
+         (replaced_free || dlsym(RTLD_DEFAULT, "free") == dlsym(RTLD_DEFAULT, "__libc_free"));
 }
 
 void free_and_check(void* memory) {

@@ -24,6 +24,9 @@ using Free = void(void*);
 // other.
 bool can_stand_in_for(Free* function);
 
+// False if it has had to leave a file alone, or if the program may have an allocator built in.
+bool sees_every_free();
+
 // Takes the place of free() in the program's Fortran code. See rebinding.cpp.
 void free_and_check(void* memory);
 

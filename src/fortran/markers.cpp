@@ -44,6 +44,7 @@ SLUICE_COMMON_BLOCK(FirstBlock, mpipriv1, MPIPRIV1)
 SLUICE_COMMON_BLOCK(SecondBlock, mpipriv2, MPIPRIV2)
 SLUICE_COMMON_BLOCK(int, mpifcmb5, MPIFCMB5)
 SLUICE_COMMON_BLOCK(int, mpifcmb9, MPIFCMB9)
+SLUICE_COMMON_BLOCK(int, mpifcmba, MPIFCMBA)
 
 // Those of mpi_f08 are variables of a module, which its users do not copy.
 #pragma GCC visibility push(default)
@@ -53,12 +54,14 @@ extern MPI_Status MPIR_F08_MPI_STATUS_IGNORE_OBJ;
 extern MPI_Status MPIR_F08_MPI_STATUSES_IGNORE_OBJ;
 extern int __mpi_f08_link_constants_MOD_mpi_unweighted;
 extern int __mpi_f08_link_constants_MOD_mpi_weights_empty;
+extern int __mpi_f08_link_constants_MOD_mpi_buffer_automatic;
 
 // Profiling tools for MPICH read these, after calling that function.
 void* MPIR_F_MPI_BOTTOM;
 void* MPIR_F_MPI_IN_PLACE;
 void* MPIR_F_MPI_UNWEIGHTED;
 void* MPIR_F_MPI_WEIGHTS_EMPTY;
+void* MPIR_F_MPI_BUFFER_AUTOMATIC;
 int MPIR_F_NeedInit;
 void mpirinitf_() {}
 #pragma GCC visibility pop
@@ -74,6 +77,7 @@ namespace {
   MPIR_F_MPI_IN_PLACE = &mpipriv1_.in_place;
   MPIR_F_MPI_UNWEIGHTED = &mpifcmb5_;
   MPIR_F_MPI_WEIGHTS_EMPTY = &mpifcmb9_;
+  MPIR_F_MPI_BUFFER_AUTOMATIC = &mpifcmba_;
   Dl_info self;
   if (dladdr(reinterpret_cast<void*>(publish_markers), &self) != 0) {
     dlopen(self.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_GLOBAL);
@@ -84,17 +88,20 @@ namespace {
 
 // The linker exports a program's block only if a library has that name too, which MPICH's has not.
 // Its address takes the place that the exported one would have had.
-void find_markers_without_underscores(const char* path, std::uintptr_t base) {
+bool find_markers_without_underscores(const char* path, std::uintptr_t base) {
+  constexpr int kWithoutUnderscore = 2;
+  const bool exports_its_own = copies_of_mpipriv1[kWithoutUnderscore] != &own_mpipriv1;
   const auto variables = variables_in(path);
   const auto find = [&]<class Block>(const char* name, Block* volatile& copy) {
     const auto found = variables.find(name);
     if (found != variables.end()) copy = std::bit_cast<Block*>(base + found->second);
   };
-  constexpr int kWithoutUnderscore = 2;
   find("mpipriv1", copies_of_mpipriv1[kWithoutUnderscore]);
   find("mpipriv2", copies_of_mpipriv2[kWithoutUnderscore]);
   find("mpifcmb5", copies_of_mpifcmb5[kWithoutUnderscore]);
   find("mpifcmb9", copies_of_mpifcmb9[kWithoutUnderscore]);
+  find("mpifcmba", copies_of_mpifcmba[kWithoutUnderscore]);
+  return exports_its_own || !variables.empty();
 }
 
 void* c_buffer(void* address) {
@@ -105,6 +112,18 @@ void* c_buffer(void* address) {
   }
   if (address == &MPIR_F08_MPI_BOTTOM) return MPI_BOTTOM;
   return address == &MPIR_F08_MPI_IN_PLACE ? MPI_IN_PLACE : address;
+}
+
+void* c_storage(void* address) {
+  for (const int* block : copies_of_mpifcmba) {
+    if (address == block) return MPI_BUFFER_AUTOMATIC;
+  }
+  return address == f08_storage(MPI_BUFFER_AUTOMATIC) ? MPI_BUFFER_AUTOMATIC : c_buffer(address);
+}
+
+void* f08_storage(void* address) {
+  return address == MPI_BUFFER_AUTOMATIC ? &__mpi_f08_link_constants_MOD_mpi_buffer_automatic
+                                         : address;
 }
 
 MPI_Status* c_status(MPI_Status* address) {

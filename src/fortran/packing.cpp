@@ -1,10 +1,7 @@
 #include "fortran/packing.h"
 
 #include <algorithm>
-#include <cstdlib>
-#include <cstring>
-
-#include "fortran/section_copies.h"
+#include <utility>
 
 namespace sluice::fortran {
 namespace {
@@ -38,14 +35,19 @@ class PackedCopies {
 
 thread_local PackedCopies packed_copies;
 
-// Nothing for any other array, which gfortran's library packs rightly.
-std::optional<mpi::ArraySection> as_view_of_components(const Descriptor& array) {
-  if (array.rank == 0 || array.span <= static_cast<std::ptrdiff_t>(array.element_bytes)) return {};
-  const std::optional<mpi::ArraySection> section = array.section();
-  return section && !section->is_contiguous() ? section : std::nullopt;
-}
+// What this thread has packed of the newest two such arrays. No call has more buffers.
+thread_local std::array<const void*, 2> packed_in_doubt;
 
 }  // namespace
+
+bool was_packed_in_doubt(std::initializer_list<const void*> buffers) {
+  if (!packed_in_doubt[0]) return false;
+  return std::ranges::any_of(std::exchange(packed_in_doubt, {}), [&](const void* address) {
+    return address && std::ranges::find(buffers, address) != buffers.end();
+  });
+}
+
+void forget_doubts() { packed_in_doubt = {}; }
 
 void watch_if_packed(const void* buffer, const char* name, mpi::RequestIdentity request) {
   if (PackedCopy* copy = packed_copies.find(buffer)) *copy = {buffer, name, request};
@@ -55,7 +57,7 @@ void watch_if_packed(const void* buffer, const char* name, mpi::RequestIdentity 
 #pragma GCC visibility push(default)
 extern "C" {
 
-[[noreturn]] void _gfortran_os_error(const char* message);
+[[noreturn]] void _gfortran_runtime_error(const char* format, ...);
 void* gfortrans_pack(const Descriptor* array);
 void gfortrans_unpack(const Descriptor* array, const void* copy);
 asm(".symver gfortrans_pack, _gfortran_internal_pack@GFORTRAN_8");
@@ -63,14 +65,14 @@ asm(".symver gfortrans_unpack, _gfortran_internal_unpack@GFORTRAN_8");
 
 // Returns the array itself if it is contiguous, and otherwise a copy that the caller frees.
 void* _gfortran_internal_pack(const Descriptor* array) {
-  void* copy = nullptr;
-  if (const auto view = as_view_of_components(*array)) {
-    copy = std::malloc(view->bytes());
-    if (!copy) _gfortran_os_error("no memory for a copy of an array section");
-    gather(*view, static_cast<std::byte*>(copy));
-  } else {
-    copy = gfortrans_pack(array);
+  const bool has_wide_span = array->has_wide_span();
+  if (has_wide_span && !array->may_be_polymorphic()) {
+    _gfortran_runtime_error(
+        "Sluice: an argument is a pointer to a component, as after p => points%%x, for which "
+        "gfortran would pass other elements; rebuild with points%%x itself, or with a copy");
   }
+  void* copy = gfortrans_pack(array);
+  if (has_wide_span) packed_in_doubt = {copy, packed_in_doubt[0]};
   if (copy != array->base) packed_copies.add(copy);
   return copy;
 }
@@ -81,11 +83,7 @@ void _gfortran_internal_unpack(const Descriptor* array, const void* copy) {
       mpi::MPII_Request_lose_buffer(entry->request, entry->given_to, mpi::CopiedBack::kNotYet);
     *entry = {};
   }
-  const auto view = as_view_of_components(*array);
-  if (!view) return gfortrans_unpack(array, copy);
-  for_each_run(*view, [&](std::byte* run, std::uint64_t offset) {
-    std::memcpy(run, static_cast<const std::byte*>(copy) + offset, view->run_bytes);
-  });
+  gfortrans_unpack(array, copy);
 }
 
 [[gnu::alias("_gfortran_internal_pack")]] void* MPII_Fortran_pack(const Descriptor* array);

@@ -2,11 +2,15 @@
 // packing for packing.h. The code may have been linked with MPICH, or with no MPI at all, so this
 // is done at run time, in the table through which a loaded file calls other files. Only files that
 // call MPI's Fortran names are changed.
+#include <dlfcn.h>
 #include <link.h>
 #include <sys/auxv.h>
 
 #include <algorithm>
 #include <atomic>
+#include <cstdio>
+#include <cstdlib>
+#include <string>
 
 #include "fortran/freed_buffers.h"
 #include "fortran/markers.h"
@@ -21,7 +25,9 @@ using os::LoadedFile;
 
 bool omits_underscores(const LoadedFile& file) {
   return std::ranges::any_of(file.all_imports(), [](const LoadedFile::Import& each) {
-    return each.name.starts_with("mpi_") && !each.name.ends_with('_');
+    // The program may have a function of its own with such a name, but not in both spellings.
+    return each.name.starts_with("mpi_") && !each.name.ends_with('_') &&
+           dlsym(RTLD_DEFAULT, (std::string(each.name) + "__").c_str());
   });
 }
 
@@ -47,8 +53,14 @@ void rebind(const dl_phdr_info& loaded) {
   if (!file.imports("mpi_") && !file.imports("pmpi_")) return;
   if (can_stand_in_for(bound_free(file))) file.rebind("free", free_and_check);
   const char* const path = *loaded.dlpi_name ? loaded.dlpi_name : program_path();
-  if (!*loaded.dlpi_name && omits_underscores(file)) {
-    find_markers_without_underscores(path, loaded.dlpi_addr);
+  if (!*loaded.dlpi_name && omits_underscores(file) &&
+      !find_markers_without_underscores(path, loaded.dlpi_addr) && !file.imports("mpipriv1")) {
+    std::fputs(
+        "sluice: the program was built for another MPI with -fno-underscoring and then "
+        "stripped, so MPI_IN_PLACE cannot be told from data; link it with Sluice's mpifort, or "
+        "do not strip it\n",
+        stderr);
+    std::_Exit(EXIT_FAILURE);
   }
   // Our packing reads a descriptor's span, and older compilers have not been shown to set that.
   constexpr int kFirstWithSpans = 11;

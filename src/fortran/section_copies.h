@@ -8,32 +8,12 @@
 
 namespace sluice::fortran {
 
-// Calls visit(address, offset in the copy) for each run of the section, in order.
-template <class Visit>
-void for_each_run(const mpi::ArraySection& section, const Visit& visit) {
-  std::array<std::uint64_t, mpi::ArraySection::kMostDimensions> indices{};
-  std::ptrdiff_t displacement = 0;
-  const std::uint64_t bytes = section.bytes();
-  for (std::uint64_t offset = 0; offset < bytes; offset += section.run_bytes) {
-    visit(section.base + displacement, offset);
-    for (int level = 0; level < section.depth; ++level) {
-      const auto [count, stride] = section.loops[level];
-      displacement += stride;
-      if (++indices[level] < count) break;
-      indices[level] = 0;
-      displacement -= static_cast<std::ptrdiff_t>(count) * stride;
-    }
-  }
-}
-
-void gather(const mpi::ArraySection& section, std::byte* copy);
-
 enum class Access : std::uint8_t { kRead, kWrite };
 
 class SectionCopies final : public mpi::BufferCopies {
  public:
-  // Returns the copy, which is filled.
-  std::byte* add(const mpi::ArraySection& section, Access access);
+  // Returns the copy, which is filled. `has_words` says that each four bytes belong to one number.
+  std::byte* add(const mpi::ArraySection& section, Access access, bool has_words);
 
   void copy_in() override;
   // Writes only the bytes that the call has changed. The others may have been changed meanwhile by
@@ -43,10 +23,14 @@ class SectionCopies final : public mpi::BufferCopies {
  private:
   struct Copy {
     void fill() const;
+    template <class Unit>
+    void write_changes() const;
 
     mpi::ArraySection section;
-    std::unique_ptr<std::byte[]> bytes;
-    std::unique_ptr<std::byte[]> before;  // null if the call only reads
+    Access access;
+    bool has_words;
+    std::unique_ptr<std::byte[]>
+        bytes;  // if the call writes, they are followed by their old values
   };
 
   std::vector<Copy> copies_;

@@ -82,8 +82,12 @@ std::shared_ptr<const Bytes> share(Bytes data, std::uintptr_t address) {
 
 }  // namespace
 
+bool is_on_stack(const void* buffer) {
+  return are_on_stack(std::bit_cast<std::uintptr_t>(buffer), 1);
+}
+
 bool may_be_a_copy(const void* buffer, MPI_Comm comm) {
-  return are_on_stack(std::bit_cast<std::uintptr_t>(buffer), 1) && mpi::MPII_Comm_exists(comm);
+  return is_on_stack(buffer) && mpi::MPII_Comm_exists(comm);
 }
 
 mpi::TouchedBytes touched_by(MPI_Count count, MPI_Datatype type) {

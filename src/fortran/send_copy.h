@@ -11,6 +11,9 @@
 
 namespace sluice::fortran {
 
+// Whether it lies in the frames of this thread's callers.
+bool is_on_stack(const void* buffer);
+
 // Whether a collective call's buffer is worth measuring, and its communicator can be asked.
 bool may_be_a_copy(const void* buffer, MPI_Comm comm);
 

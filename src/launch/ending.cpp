@@ -54,13 +54,22 @@ bool Countdown::advance(FunctionRef<void()> kill) {
   return has_run_out_;
 }
 
-NodeId announcer_of(const JobFailure& failure, const JobShape& shape) {
-  return shape.nodes > 1 && failure.cause.starts_with("machine 0 ") ? 1 : 0;
+NodeId announcer_of(const JobFailure& failure, const JobSettings& job) {
+  return failure.blame == Blame::on_machine(0) ? deputy_of(job) : 0;
 }
 
-// `--local-nodes` needs no deputy: its launcher outlives machine 0, and has figures too.
+Report report_on(const RunOptions& options, const Outcome& outcome, Duration elapsed) {
+  Report report{.job = options.job,
+                .job_name = options.job_name,
+                .elapsed = elapsed,
+                .exit_code = shell_exit_code(outcome.exit_code)};
+  if (outcome.kind != Outcome::Kind::kFinished)
+    report.failure = launchers_failure(outcome.cause, outcome.blame);
+  return report;
+}
+
 FinalReport::FinalReport(const RunOptions& options, NodeId self) : options_(options), self_(self) {
-  if (self == 1 && !options.local_nodes && !options.report_path.empty()) {
+  if (self != 0 && self == deputy_of(options.job) && !options.report_path.empty()) {
     change_before_job_ = std::async(std::launch::async, [this] { return last_change(); });
   }
 }
@@ -88,7 +97,7 @@ void FinalReport::write_at_the_end(const Report& report, Ending& ending, Console
 bool FinalReport::is_ours(const std::optional<JobFailure>& failure) const {
   if (!change_before_job_.valid()) return self_ == 0 && !options_.report_path.empty();
   const std::filesystem::file_time_type before = change_before_job_.get();  // joins its thread
-  if (!failure || announcer_of(*failure, options_.job.shape) != self_ ||
+  if (!failure || announcer_of(*failure, options_.job) != self_ ||
       is_stream(options_.report_path)) {
     return false;
   }
@@ -108,6 +117,12 @@ std::string interruption_cause(int signal) {
 
 std::string forwarder_death_cause(int wait_status) {
   return "the process that forwards the ranks' output " + os::describe_exit(wait_status);
+}
+
+int exit_code_after(int interrupt, const Outcome& outcome) {
+  const bool asks_for_requeue = outcome.blame.is_a_loss() && outcome.exit_code == kExitLostMachine;
+  return interrupt != 0 && asks_for_requeue ? os::exit_code_for_signal(interrupt)
+                                            : outcome.exit_code;
 }
 
 int shell_exit_code(int code) {

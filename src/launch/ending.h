@@ -1,10 +1,8 @@
 // How a job ends, whichever way it was started.
 //
-// Three classes supervise processes. NodeSupervisor starts one machine's ranks itself,
-// HostedSupervisor serves ranks that another launcher has started, and the launcher of
-// `--local-nodes` watches over the agents that it has forked. They have different ways to learn of
-// a failure and to kill a process, but they follow the same timetable and the same rule for the
-// report. Both are here.
+// NodeSupervisor starts one machine's ranks itself, HostedSupervisor serves ranks that another
+// launcher has started, and a Front watches over keepers. All follow the same timetable and the
+// same rule for the report. Both are here.
 #pragma once
 
 #include <filesystem>
@@ -16,6 +14,7 @@
 #include "launch/output/console.h"
 #include "launch/report/report.h"
 #include "launch/run_options.h"
+#include "protocol/job/outcome.h"
 
 namespace sluice::launch {
 
@@ -29,6 +28,7 @@ struct Ending {
   int exit_code = 0;
   bool interrupted = false;  // the user is waiting, so we do not wait long for a slow reader
   std::string cause;         // for the report, if the exit code has changed since that was made
+  bool is_report_anothers = false;  // whose attempt came after ours, so our exit code is not its
 };
 
 inline constexpr const char* kOutputWasLost = "some of the ranks' output was lost";
@@ -61,12 +61,15 @@ class Countdown {
   bool has_run_out_ = false;
 };
 
-// Which machine speaks for a failed job: machine 0, or machine 1 if machine 0 is what failed.
-NodeId announcer_of(const JobFailure& failure, const JobShape& shape);
+// Which machine speaks for a failed job: machine 0, or its deputy if machine 0 is what failed.
+NodeId announcer_of(const JobFailure& failure, const JobSettings& job);
+
+// Without hosts and figures.
+Report report_on(const RunOptions& options, const Outcome& outcome, Duration elapsed);
 
 // Writes the file that `--report` asks for, if that is this machine's task.
 //
-// It is normally machine 0's. If machine 0 is lost, machine 1 acts as its deputy and writes a
+// It is the front's, or else machine 0's. If machine 0 is lost, its deputy writes a
 // report with the cause and no figures, so that an earlier job's report is not taken for this
 // one's. Every machine makes one of these as the job begins, and calls write() once as it ends.
 class FinalReport {
@@ -93,6 +96,9 @@ class FinalReport {
 // The causes of two failures that a supervisor finds by itself.
 std::string interruption_cause(int signal);
 std::string forwarder_death_cause(int wait_status);
+
+// A job that the user has ended must not ask to be requeued. `interrupt` may be 0.
+int exit_code_after(int interrupt, const Outcome& outcome);
 
 // Only the low byte of an exit code reaches the shell, and a failure must not turn into 0 there.
 int shell_exit_code(int code);

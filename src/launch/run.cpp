@@ -4,15 +4,14 @@
 #include <sodium.h>
 
 #include <csignal>
-#include <thread>
 
-#include "launch/allocation/lent_input.h"
+#include "launch/front/front.h"
 #include "launch/join/join.h"
 #include "launch/join/join_host.h"
-#include "launch/join/launch_notes.h"
-#include "launch/local_nodes/local_nodes.h"
+#include "launch/machine/keeper.h"
 #include "launch/net/sockets.h"
 #include "launch/node/node_supervisor.h"
+#include "launch/peers/peer.h"
 #include "launch/process/file_limit.h"
 #include "launch/process/signals.h"
 #include "launch/report/report_delivery.h"
@@ -23,37 +22,32 @@ namespace sluice::launch {
 namespace {
 
 // Not even one rank can start with fewer.
-constexpr std::size_t kLeastFileLimit = 17;
+constexpr std::size_t kLeastFileLimit = 18;
 
 bool is_machine_zero(const RunOptions& options) { return !options.join || options.join->self == 0; }
 
-// It goes on through any wait for a core dump, a filter or a file server.
-void send_pulses(const Console& console) {
-  while (true) {
-    std::this_thread::sleep_for(kSrunPulseInterval);
-    console.send_to_sruns_parent(SrunPacket::kPulse, "");
-  }
+bool starts_ranks_here(const RunOptions& options) {
+  return !options.has_front() || options.has_local_nodes();
 }
 
-[[noreturn]] void run_with_console(const RunOptions& options, const std::vector<Program>& programs,
-                                   const std::function<Ending(const Launch&)>& run) {
+using Body = std::function<Ending(const RunOptions&, Console&, RankSessions&)>;
+
+[[noreturn]] void run_with_console(const RunOptions& options, const Body& run,
+                                   const std::function<void(int exit_code)>& on_exit) {
   const ReportDelivery report(is_machine_zero(options) ? options.report_path : "");
   RunOptions for_job = options;
   if (is_machine_zero(options)) for_job.report_path = report.path_for_job();
-  hold_signals();
-  Console console(options.is_below_srun);
+  // A machine that is started afresh must not rejoin while its old ranks are in their grace.
+  const bool may_rejoin = options.join && options.restarts > 0;
+  RankSessions sessions(
+      options.job.shape.ranks, options.grace,
+      may_rejoin ? fmt::format("sluice-sweeper/{}/{}", options.job_id, options.join->self) : "");
+  Console console;
   Ending ending;
-  std::optional<InputBorrower> input;
   try {
-    if (options.is_below_srun) std::thread(send_pulses, std::cref(console)).detach();
-    if (options.is_below_srun && is_machine_zero(options)) {
-      input.emplace([&console](std::size_t bytes) {
-        console.send_to_sruns_parent(SrunPacket::kInputRead, std::to_string(bytes));
-      });
-    }
-    ending = run({for_job, programs, console});
+    ending = run(for_job, console, sessions);
   } catch (const std::exception& error) {
-    ending = {.exit_code = kExitFailure, .cause = error.what()};
+    ending = {.exit_code = exit_code_for(error), .cause = error.what()};
     console.say(ending.cause);
   }
   const bool output_is_whole = console.finish(ending.interrupted, options.grace);
@@ -65,41 +59,59 @@ void send_pulses(const Console& console) {
     ending.cause = kOutputWasLost;
   }
   // Of other losses the forwarder has told. This line would get stuck behind the same reader.
-  if (!output_is_whole && has_grace_run_out && !output_and_error_are_one_file() &&
-      !options.is_below_srun) {
+  if (!output_is_whole && has_grace_run_out && !output_and_error_are_one_file()) {
     do_last_errand(ending, [&console] {
       console.print(STDERR_FILENO, fmt::format("sluice: {}\n", kOutputWasLost));
     });
   }
   report.finish(ending, console);
-  if (options.is_below_srun) {
-    do_last_errand(ending, [&console, &input, code = ending.exit_code] {
-      if (input) input->report();
-      if (code == 0) return console.say_goodbye_to_srun();
-      console.send_to_sruns_parent(SrunPacket::kFailure, std::to_string(code));
-    });
-  }
+  sessions.dismiss_sweeper();
+  on_exit(ending.exit_code);
   _exit(ending.exit_code);
 }
 
 [[noreturn]] void run_this_machine(const RunOptions& options, const std::vector<Program>& programs,
                                    AgentSetup setup, os::EventLoop& loop,
                                    JoinHost* host = nullptr) {
-  run_with_console(options, programs, [&](const Launch& launch) {
-    const auto say = [&](const JobFailure& failure) {
-      launch.console.say_job_failed(failure.cause);
-    };
-    NodeSupervisor supervisor(launch, std::move(setup), loop, say);
-    if (std::optional<StatusService>& status_service = supervisor.status_service();
+  std::optional<NodeSupervisor> supervisor;  // its watchers are told the very last exit code
+  const auto tell_watchers = [&](int exit_code) {
+    if (supervisor) supervisor->tell_watchers(exit_code);
+  };
+  const auto run = [&](const RunOptions& for_job, Console& console, RankSessions& sessions) {
+    const FinalReport final_report(for_job, setup.self);
+    const auto say = [&](const JobFailure& failure) { console.say_job_failed(failure.cause); };
+    supervisor.emplace(Launch{for_job, programs, console, sessions}, std::move(setup), loop, say);
+    if (std::optional<StatusService>& status_service = supervisor->status_service();
         host && status_service) {
       host->pass_status_requests_to(std::bind_front(&StatusService::on_request, &*status_service));
       host->check_wholeness_with(
           std::bind_front(&StatusService::ask_whether_whole, &*status_service));
     }
-    Ending ending = supervisor.run();
-    if (ending.exit_code == 0 && !is_machine_zero(options))
-      remove_note(last_job_note(*options.join));
+    const Outcome outcome = supervisor->run();
+    if (outcome.kind == Outcome::Kind::kSpoilt) console.say(outcome.cause);
+    const Report report = supervisor->report(outcome);
+    Ending ending{report.exit_code, supervisor->is_user_waiting()};
+    loop.drop_strangers();  // the report needs a descriptor
+    final_report.write_at_the_end(report, ending, console);
+    supervisor->kill_what_is_left();
     return ending;
+  };
+  run_with_console(options, run, tell_watchers);
+}
+
+template <class FrontOrPeer>
+[[noreturn]] void run_front(const RunOptions& options) {
+  std::optional<FrontOrPeer> front;
+  const auto run = [&](const RunOptions& for_job, Console& console, RankSessions& sessions) {
+    try {
+      return front.emplace(for_job, console, sessions).run();
+    } catch (const std::exception&) {
+      front.reset();  // or the keepers would wait for us, and we for their output
+      throw;
+    }
+  };
+  run_with_console(options, run, [&](int exit_code) {
+    if (front) front->tell_watchers(exit_code);
   });
 }
 
@@ -115,8 +127,6 @@ std::unique_ptr<JoinHost> open_port_for_status(const RunOptions& options, os::Ev
   return nullptr;
 }
 
-}  // namespace
-
 void prepare_process() {
   // Were a standard stream closed, a socket of ours would take its number. Writing to a closed
   // output must still fail, but `2>&-` is a common way to ask for silence.
@@ -125,8 +135,8 @@ void prepare_process() {
     os::checked(open("/dev/null", fd == STDOUT_FILENO ? O_RDONLY : O_RDWR), "opening /dev/null");
   }
   std::signal(SIGINT, SIG_DFL);  // a shell ignores it for background commands
-  let_interrupts_end_a_first_process();
   hold_user_signals();
+  leave_strangers_behind();
   hold_write_signals();
   if (const std::size_t limit = raise_file_limit(); limit < kLeastFileLimit) {
     throw LaunchError(
@@ -136,9 +146,12 @@ void prepare_process() {
   start_libsodium();
 }
 
+}  // namespace
+
 void check_report_and_metrics(const RunOptions& options) {
   if (!options.report_path.empty()) claim_report_path(options.report_path, options.job);
-  if (options.metrics) listen_for_metrics(*options.metrics);  // only to try
+  if (options.metrics && starts_ranks_here(options))
+    listen_for_metrics(*options.metrics);  // only to try
 }
 
 AgentSetup only_machine(const RunOptions& options) {
@@ -150,13 +163,22 @@ AgentSetup only_machine(const RunOptions& options) {
   return setup;
 }
 
-void run_job(const RunOptions& options) try {
+void run_job(RunOptions options) {
   prepare_process();
   if (is_machine_zero(options)) check_report_and_metrics(options);
-  const std::vector<Program> programs = find_programs(options);
-  if (options.is_below_srun && is_machine_zero(options)) InputBorrower::announce_tally();
+  std::vector<Program> programs;
+  if (starts_ranks_here(options)) programs = find_programs(options);
+  if (options.has_front()) {
+    options.job_id = random_text().substr(0, 8);
+    run_front<Front>(options);
+  }
+  if (options.restarts > 0) {
+    // The same on all machines, before they have met.
+    options.job_id =
+        job_id_of(derive_key(Key{}, {options.job_name, ":", std::to_string(options.join->port)}));
+    run_front<Peer>(options);
+  }
 
-  if (options.local_nodes) run_with_console(options, programs, run_local_nodes);
   os::EventLoop loop;
   if (options.job.shape.nodes == 1) {
     const std::unique_ptr<JoinHost> host = open_port_for_status(options, loop);
@@ -167,12 +189,12 @@ void run_job(const RunOptions& options) try {
   }
   JoinHost host(options, loop);  // stays on the loop for the whole job
   run_this_machine(options, programs, host.gather(), loop, &host);
-} catch (const std::exception& error) {
-  if (options.is_below_srun) {  // there is no console yet
-    write_all(STDERR_FILENO,
-              srun_packet(SrunPacket::kFailure, std::to_string(exit_code_for(error))));
-  }
-  throw;
+}
+
+void run_keeper() {
+  const std::optional<Invitation> from_srun = invitation_from_srun();
+  prepare_process();
+  become_remote_keeper(from_srun ? *from_srun : invitation_from_ssh());
 }
 
 }  // namespace sluice::launch

@@ -14,6 +14,7 @@ namespace sluice::launch {
 
 inline constexpr int kExitFailure = 1;
 inline constexpr int kExitBadUsage = 2;
+inline constexpr int kExitTimeLimit = 124;  // as timeout(1) has it
 inline constexpr int kExitNoProgram = 127;
 
 // The job cannot start. The text is one line, and says what to change.
@@ -54,6 +55,20 @@ enum class OnDeadlock : std::uint8_t {
 // their memory. Neither gain was measured. See "Binding" in journal/rank-on-every-core.md.
 enum class BindTo : std::uint8_t { kCore, kNuma, kNone };
 
+// Who brings up the job's machines.
+enum class StarterKind : std::uint8_t {
+  kNone,  // this process is one of them
+  // Every machine is a process here, so that links and recoveries can be tried without a cluster.
+  // It is off because ranks of one host would talk over loopback; no gain was measured. Turn it on
+  // for tests. See journal/launcher-one-front.md.
+  kFork,
+  kSrun,
+  kSsh,
+};
+
+// Slurm names the node to a batch script, and to a shell that it has started there.
+inline constexpr const char* kSlurmNodeVariable = "SLURMD_NODENAME";
+
 struct HostAndPort {
   std::string host;
   std::uint16_t port = 0;
@@ -66,9 +81,7 @@ struct JoinOptions {
   std::string secret;
   std::vector<std::string> other_hosts;  // more addresses of machine 0, to be tried in turn
   bool is_by_invitation = false;         // through another launcher; the user gave no --join
-  std::string job_name;                  // empty if the commands tell one job from another
-  // Keeps other steps out, but names no job, since a script may run many in one step.
-  std::string slurm_step;
+  bool compares_commands = true;         // ours may be installed in another folder on each machine
 };
 
 // One of the job's programs, which MPI calls an application context. There are two in
@@ -81,9 +94,12 @@ struct AppContext {
 };
 
 // The command line fills this in and checks it. It does not change once the job has begun, and most
-// of the launcher holds a reference to it.
+// of the launcher holds a reference to it. A field that the machines need must also be listed in
+// control/words.cpp.
 struct RunOptions {
   JobSettings job;
+  std::string job_name;                // may be empty in a job that needs no join
+  bool is_named_by_scheduler = false;  // whose job may hold a whole series of ours
   Library library = Library::kSluice;
   std::vector<AppContext> applications;
   std::vector<std::string> environment;  // NAME=VALUE for the ranks, on top of our own
@@ -93,20 +109,44 @@ struct RunOptions {
   std::string report_path;
   std::string interface;  // for the links; empty for the one that reaches machine 0
   Duration grace = std::chrono::seconds(10);
-  // Every machine of the job is a process here, so that links and recoveries can be tried without a
-  // cluster. It is off because ranks of one host would talk over loopback; no gain was measured.
-  // Turn it on for tests. It has no journal entry of its own, but journal/rank-on-every-core.md
-  // uses it.
-  bool local_nodes = false;
-  bool is_below_srun = false;  // that of a `sluice run` which has spread itself over an allocation
+  Duration linger = std::chrono::minutes(5);  // for what the ranks leave running
+  // Ranks may exit without MPI_Init. It gains no speed, and is off because a program that has run
+  // alone on another MPI looks just the same. Turn it on for `hostname` and the like, as mpiexec
+  // does. See journal/launcher-plain-rules.md.
+  bool no_mpi = false;
+  std::optional<Duration> time_limit;
+  bool label = false;  // each line of output with its rank; it only changes their form
+  StarterKind starter = StarterKind::kNone;
+  std::vector<std::string> hosts;      // for ssh: one for each machine, and then the spares
+  std::vector<std::string> inherited;  // likewise: our variables, as NAME=VALUE
+  std::string directory;               // and ours
+  std::uint16_t first_port = 0;        // of the front and of each keeper's links; 0 for any
+  // The program is run again after a loss. It is off because a program without checkpoints would
+  // start over. Turn it on for one that resumes by itself. See journal/launcher-restarts.md.
+  std::int32_t restarts = 0;
+  std::int32_t spares = 0;
   std::optional<JoinOptions> join;
   // Lets Prometheus follow a running job; there is no gain in speed, and none was measured. It is
   // off because anyone who reaches the port can read it. Turn it on where Prometheus collects. It
   // has no journal entry of its own; journal/status.md tells how the figures are gathered.
   std::optional<HostAndPort> metrics;
   OnDeadlock on_deadlock = OnDeadlock::kWarn;
-  std::optional<BindTo> bind_to;  // by default it depends on whether the ranks fill the cores
+  std::optional<BindTo> bind_to;    // by default it depends on whether the ranks fill the cores
+  std::int32_t cores_per_rank = 0;  // 0: an equal share
+  bool report_bindings = false;
   std::optional<Duration> join_timeout;
+
+  // A front sets the first of these, and a keeper the others for each attempt.
+  std::string job_id;
+  std::int32_t attempt = 0;
+  Duration elapsed{};
+
+  bool has_front() const { return starter != StarterKind::kNone; }
+  bool has_keepers() const { return has_front() || restarts > 0; }
+  bool has_local_nodes() const { return starter == StarterKind::kFork; }
+  std::int32_t keepers() const { return job.shape.nodes + spares; }
+  // A forked rank 0 shares the front's input, unless it may have to read that again.
+  bool relays_input() const { return !has_local_nodes() || restarts > 0; }
 
   // The rank's MPI_APPNUM, which is an index into `applications`.
   int application_of(RankId rank) const {

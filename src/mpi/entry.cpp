@@ -41,8 +41,9 @@ int raise_current_exception(const char* name, MPI_Comm comm) {
 
   const Communicator* owner = Communicator::find(comm);
   if (!owner) owner = Communicator::find(MPI_COMM_WORLD);
-  if (owner) return owner->error_handler.get()->invoke(owner->handle(), code);
-  return ErrorHandler::from(MPI_ERRORS_ARE_FATAL).invoke(MPI_COMM_NULL, code);
+  if (!owner) return ErrorHandler::from(MPI_ERRORS_ARE_FATAL).invoke(MPI_COMM_NULL, code);
+  const int object = owner->window == MPI_WIN_NULL ? owner->handle() : owner->window;
+  return owner->error_handler.get()->invoke(object, code);
 }
 
 }  // namespace sluice::mpi

@@ -90,6 +90,7 @@ template <class Body>
   if (!is_running()) [[unlikely]] {
     return enter_any_time(pmpi_name, MPI_COMM_WORLD, fail_not_running);
   }
+  latest_call.store(pmpi_name + 1, std::memory_order_relaxed);
   return enter_any_time(pmpi_name, comm, body);
 }
 

@@ -1,12 +1,12 @@
 # What users build against: the target `mpich` (lib/libmpich.so.12), include/mpi.h, and bin/mpicc.
-target_include_directories(sluice_mpi PUBLIC ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(sluice_mpi PUBLIC ${CMAKE_BINARY_DIR}/include)
 set_property(SOURCE mpi/environment/environment.cpp mpi/environment/mpich_version.cpp
              PROPERTY COMPILE_DEFINITIONS SLUICE_LIBRARY_VERSION="${PROJECT_VERSION}")
 set_property(SOURCE mpi/reductions/kernels.cpp PROPERTY COMPILE_OPTIONS -O3) # to vectorise
 
 file(CONFIGURE OUTPUT libmpich.cpp CONTENT "") # CMake wants every library to have a source
 add_library(mpich SHARED ${CMAKE_CURRENT_BINARY_DIR}/libmpich.cpp)
-target_include_directories(mpich INTERFACE ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(mpich INTERFACE ${CMAKE_BINARY_DIR}/include)
 target_link_libraries(mpich PRIVATE -Wl,--whole-archive sluice_mpi -Wl,--no-whole-archive)
 sluice_use_private_cxx_library(mpich)
 target_link_options(mpich PRIVATE LINKER:--version-script=${CMAKE_CURRENT_LIST_DIR}/exports.map
@@ -29,6 +29,15 @@ file(GLOB_RECURSE headers CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}
 foreach(header ${headers})
   configure_file(${PROJECT_SOURCE_DIR}/${header} ${CMAKE_BINARY_DIR}/${header} COPYONLY)
 endforeach()
+# These two are made now, so that every target and the linter find a whole mpi.h.
+find_package(Python3 3.9 REQUIRED COMPONENTS Interpreter)
+file(GLOB interface_sources mpi/interface/*.*)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${interface_sources})
+foreach(part functions refused)
+  execute_process(COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_LIST_DIR}/interface/c_interface.py ${part}
+                  OUTPUT_VARIABLE text COMMAND_ERROR_IS_FATAL ANY)
+  file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/include/sluice_mpi/${part}.h CONTENT "${text}")
+endforeach()
 
 function(sluice_compiler_wrapper name COMPILER OPTION VARIABLE)
   configure_file(mpi/compiler_wrapper.in ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/${name} @ONLY)
@@ -48,6 +57,8 @@ set(COMPILE_FLAGS [[-fallow-argument-mismatch "-B$prefix/libexec/fortran/"]])
 # built against MPICH that comes first would load the system's. The option cannot be undone after
 # -lmpich, because CMake's FindMPI moves all -Wl options in front of the libraries.
 set(LIBRARIES "-Wl,--no-as-needed -lsluice-packing -lsluice-stubs -lmpichfort -lmpich")
-foreach(name mpifort mpif90 mpif77)
-  sluice_compiler_wrapper(${name} gfortran fc FC)
-endforeach()
+if(SLUICE_FORTRAN)
+  foreach(name mpifort mpif90 mpif77)
+    sluice_compiler_wrapper(${name} gfortran fc FC)
+  endforeach()
+endif()

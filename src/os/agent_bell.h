@@ -1,6 +1,6 @@
 // The descriptor by which ranks wake an agent that waits in epoll, for edges.
 //
-// It is a timerfd, and not an eventfd, because that is rung by write(). If a program has just put a
+// It is a timerfd, and not an eventfd, because that is rung by write(). If a program has put a
 // file of its own in the bell's place (kept_descriptor.h), the calls here fail and leave it alone.
 #pragma once
 

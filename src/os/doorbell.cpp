@@ -4,7 +4,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <climits>
+
+#include "os/clock.h"
 
 namespace sluice::os {
 
@@ -13,6 +16,10 @@ void Doorbell::sleep(Ticket ticket) { syscall(SYS_futex, &state_, FUTEX_WAIT, ti
 void Doorbell::sleep(Ticket ticket, Duration at_most) {
   const timespec timeout{at_most.count() / 1'000'000'000, at_most.count() % 1'000'000'000};
   syscall(SYS_futex, &state_, FUTEX_WAIT, ticket, &timeout);
+}
+
+void Doorbell::sleep_until(Ticket ticket, Time deadline) {
+  deadline == kNever ? sleep(ticket) : sleep(ticket, std::max(deadline - now(), Duration{}));
 }
 
 void Doorbell::wake_all() { syscall(SYS_futex, &state_, FUTEX_WAKE, INT_MAX); }

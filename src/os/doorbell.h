@@ -17,6 +17,7 @@ class Doorbell {
   Ticket arm() { return state_.fetch_or(kArmed) | kArmed; }
   void sleep(Ticket ticket);
   void sleep(Ticket ticket, Duration at_most);
+  void sleep_until(Ticket ticket, Time deadline);  // which may be kNever
 
   bool is_armed() const { return (state_.load() & kArmed) != 0; }
 

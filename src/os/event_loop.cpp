@@ -7,6 +7,7 @@
 #include <array>
 
 #include "os/clock.h"
+#include "os/newer_linux.h"
 
 namespace sluice::os {
 namespace {
@@ -24,7 +25,7 @@ int wait_until(Time deadline, int epoll, std::span<epoll_event> events) {
   const int milliseconds = milliseconds_until(deadline);
   if (milliseconds == 1) {
     const timespec left{.tv_nsec = std::max<Duration>(deadline - now(), {}).count()};
-    const long result = syscall(SYS_epoll_pwait2, epoll, events.data(), count, &left, nullptr, 0);
+    const long result = syscall(kEpollPwait2, epoll, events.data(), count, &left, nullptr, 0);
     if (result >= 0 || errno == EINTR) return static_cast<int>(result);
   }
   return epoll_wait(epoll, events.data(), count, milliseconds);

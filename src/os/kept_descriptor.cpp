@@ -12,6 +12,8 @@
 #include <set>
 #include <string>
 
+#include "os/close_range.h"
+
 namespace sluice::os {
 namespace {
 
@@ -26,10 +28,10 @@ class Numbers {
  public:
   int move_up(FileDescriptor fd) {
     constexpr long kUsualLimit = 1024;
-    constexpr long kRoom = 32;
+    const long limit = std::min(sysconf(_SC_OPEN_MAX), kUsualLimit);
+    const long room = std::max(32L, limit / 8);  // for lanes and connections
     const std::lock_guard lock(mutex_);
-    int number = static_cast<int>(
-        std::max(std::min(sysconf(_SC_OPEN_MAX), kUsualLimit) - kRoom, long{STDERR_FILENO + 1}));
+    int number = static_cast<int>(std::max(limit - room, long{STDERR_FILENO + 1}));
     while ((number = fcntl(fd.get(), F_DUPFD_CLOEXEC, skip_owned(number))) >= 0) {
       if (owned_.insert(number).second) return number;
       close(number++);  // another thread has just taken the number that was chosen
@@ -64,13 +66,6 @@ Numbers& numbers() {
   return *kNumbers;
 }
 
-// Not through close(), which tools intercept in the belief that all threads share one table.
-void close_from_to(int first, int last) {
-  if (first > last || syscall(SYS_close_range, first, last, 0) == 0) return;
-  const long end = std::min(last + 1L, sysconf(_SC_OPEN_MAX));  // before Linux 5.9
-  for (long fd = first; fd < end; ++fd) syscall(SYS_close, fd);
-}
-
 // Whether a file that this thread opens shows up in the main thread's table, which is the one that
 // /proc/self has. Every socket has an inode of its own.
 bool shares_the_programs_table() {
@@ -98,15 +93,15 @@ KeptDescriptor::KeptDescriptor(FileDescriptor fd) {
 
 KeptDescriptor::~KeptDescriptor() {
   if (fd_ < 0) return;
-  if (get() >= 0) close(fd_);
+  if (is_intact()) close(fd_);
   numbers().give_back(fd_);
 }
 
 void take_private_descriptor_table(std::vector<int> kept) {
   // Containers often forbid unshare(), and old kernels lack close_range(). valgrind reports that
   // this close_range() has succeeded and does nothing, and we would then close the program's files.
-  const bool claims_success = unshare(CLONE_FILES) == 0 ||
-                              syscall(SYS_close_range, INT_MAX, INT_MAX, CLOSE_RANGE_UNSHARE) == 0;
+  const bool claims_success =
+      unshare(CLONE_FILES) == 0 || syscall(kCloseRange, INT_MAX, INT_MAX, kCloseRangeUnshare) == 0;
   if (!claims_success || shares_the_programs_table()) return;
   std::ranges::sort(kept);
   int next = 0;
@@ -115,6 +110,15 @@ void take_private_descriptor_table(std::vector<int> kept) {
     next = fd + 1;
   }
   close_from_to(next, INT_MAX);
+}
+
+FileDescriptor borrow_standard_error() {
+  const FileDescriptor process(static_cast<int>(syscall(kPidfdOpen, getpid(), 0)));
+  FileDescriptor same(static_cast<int>(syscall(kPidfdGetfd, process.get(), STDERR_FILENO, 0)));
+  if (same) return same;
+  // Containers forbid that call, and Linux before 5.6 lacks it. This one cannot open a socket.
+  return FileDescriptor(
+      open("/proc/self/fd/2", O_WRONLY | O_APPEND | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
 }
 
 }  // namespace sluice::os

@@ -1,7 +1,7 @@
 // Descriptors that the library keeps inside somebody else's program.
 //
-// A program may close descriptors that it did not open, as with closefrom(3), and its next file
-// then gets the same number. The library must never read, write or close that file.
+// A program may close descriptors that it did not open, as with closefrom(3). So ours have numbers
+// near 1,000, which its next files do not get, and whoever meets EBADF gives that path up for good.
 #pragma once
 
 #include <vector>
@@ -15,9 +15,6 @@ void mark_as_ours(int fd);
 bool is_marked_as_ours(int fd);
 
 // Owns a descriptor of any kind for as long as the program leaves it alone.
-//
-// Another thread could still replace it between get() and the system call that uses it. So it also
-// moves to a number near 1,000, which open() does not reach before all lower ones are taken.
 class KeptDescriptor {
  public:
   KeptDescriptor() = default;
@@ -29,11 +26,10 @@ class KeptDescriptor {
   }
   ~KeptDescriptor();
 
-  // Call it for each use. Once the program has closed the descriptor it gives -1, on which every
-  // system call fails with EBADF. It costs one short system call.
-  int get() const { return is_marked_as_ours(fd_) ? fd_ : -1; }
-  // Only for a use that would do no harm to a file of the program's.
-  int unchecked() const { return fd_; }
+  int get() const { return fd_; }
+  // These cost a system call, so they are for rare uses, and for those that would harm any file.
+  bool is_intact() const { return is_marked_as_ours(fd_); }
+  int get_if_intact() const { return is_intact() ? fd_ : -1; }
 
  private:
   int fd_ = -1;
@@ -42,5 +38,8 @@ class KeptDescriptor {
 // Gives the calling thread a descriptor table of its own, which holds only these, under the same
 // numbers. Nothing that other threads close then affects it. Does nothing if the kernel refuses.
 void take_private_descriptor_table(std::vector<int> kept);
+// For such a thread: a way to write to what the program has as its standard error just now. It may
+// be empty. This needs no memory from the heap.
+FileDescriptor borrow_standard_error();
 
 }  // namespace sluice::os

@@ -80,7 +80,19 @@ Mapping Mapping::shared(int fd) {
   checked(fstat(fd, &status), "opening shared memory");
   if (status.st_size > 0) return Mapping(static_cast<std::size_t>(status.st_size), MAP_SHARED, fd);
 
-  const auto id = static_cast<int>(lseek(fd, 0, SEEK_CUR) - 1);  // see use_system_v_memory()
+  return segment(static_cast<int>(lseek(fd, 0, SEEK_CUR) - 1));  // see use_system_v_memory()
+}
+
+Mapping Mapping::new_segment(std::size_t bytes, int& id) {
+  Mapping mapping(bytes);
+  id = checked(shmget(IPC_PRIVATE, bytes, S_IRUSR | S_IWUSR), "creating shared memory");
+  const bool is_attached = shmat(id, mapping.bytes_.data(), SHM_REMAP) != MAP_FAILED;
+  shmctl(id, IPC_RMID, nullptr);
+  checked(is_attached ? 0 : -1, "mapping memory");
+  return mapping;
+}
+
+Mapping Mapping::segment(int id) {
   shmid_ds segment{};
   checked(shmctl(id, IPC_STAT, &segment), "opening shared memory");
   Mapping mapping(segment.shm_segsz);

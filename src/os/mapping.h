@@ -13,6 +13,10 @@ class Mapping {
  public:
   static Mapping private_memory(std::size_t bytes);
   static Mapping shared(int fd);
+  // Zeroed System V memory, which this user's other processes can map by its id alone. It goes when
+  // the last mapping does.
+  static Mapping new_segment(std::size_t bytes, int& id);
+  static Mapping segment(int id);
 
   Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
   ~Mapping();

@@ -20,11 +20,6 @@ std::string identity_of(int fd) {
   return fmt::format("[{}:{}]", file.st_dev, file.st_ino);
 }
 
-bool is_launchers_pipe(int stream) {
-  const char* const pipes = std::getenv(kVariable);
-  return pipes && std::string_view(pipes).find(identity_of(stream)) != std::string_view::npos;
-}
-
 bool leads_to_a_filter(int stream) {
   struct stat file {};
   return fstat(stream, &file) == 0 && (S_ISFIFO(file.st_mode) || S_ISSOCK(file.st_mode)) &&
@@ -51,6 +46,11 @@ KeptDescriptor hold(int stream) {
 
 std::string name_output_pipes(int output, int error) {
   return fmt::format("{}={}{}", kVariable, identity_of(output), identity_of(error));
+}
+
+bool is_launchers_pipe(int stream) {
+  const char* const pipes = std::getenv(kVariable);
+  return pipes && std::string_view(pipes).find(identity_of(stream)) != std::string_view::npos;
 }
 
 std::array<KeptDescriptor, 2> hold_output_pipes() {

@@ -16,7 +16,9 @@ namespace sluice::os {
 // For the launcher: NAME=VALUE, by which the rank tells these from pipes of the user's.
 std::string name_output_pipes(int output, int error);
 
-// For the rank: reading ends for those of its standard streams that are still these pipes.
+// For the rank: whether this standard stream is still one of these pipes.
+bool is_launchers_pipe(int stream);
+// Reading ends for those that are.
 std::array<KeptDescriptor, 2> hold_output_pipes();
 
 // For the rank: whether its standard output or error is some other pipe, or a socket.

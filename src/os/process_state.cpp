@@ -11,6 +11,8 @@
 #include <sstream>
 #include <utility>
 
+#include "os/newer_linux.h"
+
 namespace sluice::os {
 namespace {
 
@@ -116,7 +118,7 @@ std::size_t environment_bytes_of(pid_t process) {
 }
 
 FileDescriptor open_process(pid_t process) {
-  return FileDescriptor(static_cast<int>(syscall(SYS_pidfd_open, process, 0)));
+  return FileDescriptor(static_cast<int>(syscall(kPidfdOpen, process, 0)));
 }
 
 std::optional<int> wait_status_of(pid_t process, const FileDescriptor& pidfd) {

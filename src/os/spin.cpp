@@ -3,6 +3,7 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "os/clock.h"
 
@@ -11,10 +12,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Beside waits of this length a wake-up costs under a tenth.
-constexpr Duration kLongTypicalWait = 500us;
+// Beside waits of this length a wake-up costs under a tenth, and beside the second even a slow one.
+constexpr Duration kLongWaitWhenCrowded = 500us;
+constexpr Duration kLongWait = 8ms;
+// A thread that sleeps cannot tell whether its core is still crowded, so it tries again after this.
+constexpr Duration kCrowdingLasts = 2s;
 // So that one pause of the program's peers counts for no more than a few long waits.
-constexpr Duration kLongestSample = 4ms;
+constexpr Duration kLongestSample = 4 * kLongWait;
 constexpr int kWaitsRemembered = 16;
 
 constexpr Duration kLostSlice = 1ms;
@@ -27,7 +31,8 @@ constexpr Duration kRecurrenceWithin = 10ms;
 }  // namespace
 
 Duration WaitHistory::spin_limit(Time now) const {
-  return typical_wait_ < kLongTypicalWait && now >= abstains_until_ ? kLongSpin : kShortSpin;
+  const Duration long_wait = now < crowded_until_ ? kLongWaitWhenCrowded : kLongWait;
+  return typical_wait_ < long_wait && now >= abstains_until_ ? kLongSpin : kShortSpin;
 }
 
 void WaitHistory::on_wait(Duration length) {
@@ -42,22 +47,33 @@ void WaitHistory::on_yield(Time began, Time ended) {
   abstains_until_ = ended + abstention_;
 }
 
+void WaitHistory::on_crowded_out(Time now) { crowded_until_ = now + kCrowdingLasts; }
+
 // A wait that ends in the spin reads no clock for this.
 Spin::~Spin() {
   const Time ended = has_given_up_ ? now() : last_seen_;
   history_.on_wait(began_ == kNever ? Duration{} : ended - began_);
 }
 
+// A gap may also be the hypervisor's, and against that sleeping does not help.
+void Spin::see(Time now) {
+  const Time before = std::exchange(last_seen_, now);
+  const bool is_gap = !has_given_up_ && now - kLostSlice >= before;
+  if (is_gap && history_.run_queue_.waited_since(before) >= kLostSlice)
+    history_.on_crowded_out(now);
+  history_.run_queue_.update(now);
+}
+
 bool Spin::goes_on(Time now) {
   began_ = std::min(began_, now);
-  last_seen_ = now;
+  see(now);
   const Duration limit = history_.spin_limit(now);
   has_given_up_ |= now - began_ > limit;
   if (has_given_up_) return false;
   if (limit == WaitHistory::kLongSpin && now - began_ >= yields_after_) {
     const Time before = os::now();  // the caller's reading may be from before its own work
     sched_yield();
-    last_seen_ = os::now();
+    see(os::now());
     history_.on_yield(before, last_seen_);
   }
   return true;

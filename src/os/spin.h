@@ -1,13 +1,15 @@
 // How long a thread that has a core to itself polls before it sleeps.
 //
-// Spinning saves a wake-up of some tens of microseconds. That is most of a short wait, and nothing
-// beside a long one. Nor is it free: on a virtual machine it takes processor time from the host's
-// network, and beside another program each yield loses a whole time slice, where a sleeper would
-// have preempted that program. So a thread spins for long only while its own waits show that it
-// pays.
+// Spinning saves a wake-up, which takes tens of microseconds, and far longer on a busy hypervisor.
+// But beside another program a spinner loses whole time slices, where a sleeper would have
+// preempted that program. So a thread gives up long spins when the kernel has kept it in the run
+// queue. Waits of a few milliseconds are no reason by themselves: sleeping makes all waits longer,
+// so a thread that went by those alone would never spin again. See
+// journal/spinning-and-sessions.md.
 #pragma once
 
 #include "base/types.h"
+#include "os/run_queue.h"
 
 namespace sluice::os {
 
@@ -21,9 +23,15 @@ class WaitHistory {
   // Whether it ended in the spin or in sleep.
   void on_wait(Duration length);
   void on_yield(Time began, Time ended);
+  // Another thread has had the core for a time slice, in the middle of a spin.
+  void on_crowded_out(Time now);
 
  private:
+  friend class Spin;
+
+  RunQueueLog run_queue_;
   Duration typical_wait_{};
+  Time crowded_until_{};
   Duration abstention_{};  // from long spins, after the latest yield that lost a time slice
   Time abstains_until_{};
 };
@@ -47,6 +55,8 @@ class Spin {
   bool has_given_up() const { return has_given_up_; }
 
  private:
+  void see(Time now);
+
   WaitHistory& history_;
   Duration yields_after_;
   Time began_ = kNever;

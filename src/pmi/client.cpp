@@ -8,6 +8,7 @@
 #include <charconv>
 
 #include "base/quantity.h"
+#include "base/text.h"
 #include "os/clock.h"
 #include "os/local_socket.h"
 #include "protocol/common/start_timeout.h"
@@ -42,6 +43,11 @@ std::optional<int> number_in(const char* variable) {
   return text ? number_of(text) : std::nullopt;
 }
 
+std::string setting_in(const char* variable) {
+  const char* text = std::getenv(variable);
+  return std::string(trimmed(text ? text : ""));
+}
+
 bool could_be_a_launchers(int socket) {
   const auto option = [socket](int name) {
     int value = 0;
@@ -60,15 +66,15 @@ std::string field(const std::string& line, std::string_view name) {
 }
 
 Duration start_timeout(std::int32_t machines) {
-  const char* text = std::getenv("SLUICE_JOIN_TIMEOUT");
-  if (!text) return default_start_timeout(machines);
+  const std::string text = setting_in("SLUICE_JOIN_TIMEOUT");
+  if (text.empty()) return default_start_timeout(machines);
   if (const auto timeout = parse_duration(text)) return *timeout;
   throw std::runtime_error(
       fmt::format("SLUICE_JOIN_TIMEOUT must be a time such as 10, 2.5s or 500ms, not '{}'", text));
 }
 
 Duration arrival_timeout() {
-  return std::getenv("SLUICE_JOIN_TIMEOUT") ? start_timeout(1) : std::chrono::minutes(30);
+  return setting_in("SLUICE_JOIN_TIMEOUT").empty() ? std::chrono::minutes(5) : start_timeout(1);
 }
 
 Client::Client()
@@ -107,7 +113,9 @@ std::string Client::ask(const std::string& request, Duration timeout) {
   const std::string command = request.substr(0, request.find(' '));
   const Time deadline = os::now() + timeout;
   std::string answer;
-  bool is_open = send_line(socket_, fmt::format("cmd={}\n", request));
+  // A launcher says nothing unasked, so any input before init is a hang-up.
+  const bool is_used_up = command == "init" && os::wait_for_input(socket_, os::now());
+  bool is_open = !is_used_up && send_line(socket_, fmt::format("cmd={}\n", request));
   // All ranks share one standard error, and either of these two may be the one that is missing.
   if (is_open && timeout > 2 * kNoticeDelay && command == "barrier_in" &&
       (rank_ == 0 || rank_ == size_ - 1) &&
@@ -184,7 +192,8 @@ void Client::barrier(Duration timeout) { ask("barrier_in", timeout); }
 void Client::finalize() {
   watch_ = StartWatch(0, "");  // tasks may end from here on
   ask("finalize", kAnswerLimit);
-  close(std::exchange(socket_, -1));
+  // To the task's later programs this looks like the hang-up that most launchers now make.
+  shutdown(std::exchange(socket_, -1), SHUT_RD);
 }
 
 void Client::abort(int exit_code) const {

@@ -22,6 +22,7 @@ inline constexpr std::string_view kBridgeFailure = "cmd=failure ";
 
 // Nothing if the variable is not set to a number.
 std::optional<int> number_in(const char* variable);
+std::string setting_in(const char* variable);  // trimmed; empty if it is not set
 
 // Launchers give each task one end of a socket pair that they have made.
 bool could_be_a_launchers(int socket);
@@ -62,7 +63,8 @@ class Client {
   std::string get(const std::string& key, int owner);
   std::optional<std::string> find(const std::string& key, std::optional<int> owner = {});
   void barrier(Duration timeout);
-  void finalize();  // closes the socket
+  // The socket stays open, since MPICH's mpiexec may take its closing for a death even then.
+  void finalize();
 
   // Asks the launcher to kill the job. Never throws.
   void abort(int exit_code) const;

@@ -20,8 +20,13 @@ std::string piece_key(std::size_t offset) { return fmt::format("sluice-mapping-{
 // a node for each rank.
 std::optional<std::string> launchers_mapping(Client& launcher) {
   std::optional<std::string> mapping = launcher.find("PMI_process_mapping");
-  if (!mapping || !mapping->starts_with("(vector,")) return std::nullopt;
-  const std::int32_t nodes = Placement(*mapping, launcher.size()).shape.nodes;
+  if (!mapping) return std::nullopt;
+  std::int32_t nodes = 0;
+  try {
+    nodes = Placement(*mapping, launcher.size()).shape.nodes;
+  } catch (const std::runtime_error&) {  // a form that we do not know
+    return std::nullopt;
+  }
   return !is_srun(launcher) || nodes == number_in("SLURM_STEP_NUM_NODES") ? mapping : std::nullopt;
 }
 

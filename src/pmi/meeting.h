@@ -12,8 +12,6 @@ namespace sluice::pmi {
 inline constexpr const char* kAgentCommand = "agent";
 inline constexpr const char* kMappingVariable = "SLUICE_PROCESS_MAPPING";
 inline constexpr const char* kProgramVariable = "SLUICE_PROGRAM";
-// 1 if that rank has a wrapper. The agent then keeps its connection: launch/hosted/exit_guard.h.
-inline constexpr const char* kWrappedVariable = "SLUICE_IS_WRAPPED";
 inline constexpr int kFirstRankSocket = 3;
 inline constexpr int kLentLauncherSocket = 4;
 
@@ -30,6 +28,8 @@ inline constexpr const char* kBridgeCommand = "pmix-bridge";
 inline constexpr int kBridgeSocket = 3;
 // `sluice run` only poses as a PMIx launcher, to catch other MPI libraries. This is how ours knows.
 inline constexpr const char* kPosedNamespacePrefix = "sluice-";
+// A copy of the PMI_PORT at which `sluice run` poses, which tells it from another launcher's.
+inline constexpr const char* kOwnPortVariable = "SLUICE_PMI_PORT";
 
 // The others find the name of the agent's socket under this key, after these barriers.
 inline std::string agent_key(NodeId node) { return "sluice-agent-" + std::to_string(node); }

@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <system_error>
 #include <thread>
 
 #include "os/clock.h"
+#include "os/close_range.h"
 #include "os/local_socket.h"
 #include "os/process_state.h"
 #include "os/unwanted_sockets.h"
@@ -28,10 +31,11 @@ std::string name_of_claim(pid_t launcher) {
 // The speaker exits at once, and the launcher may be slow to end the rest. So a process that holds
 // nothing else keeps the name until the launcher has gone.
 void keep_claim(const os::FileDescriptor& claim, pid_t launcher) {
-  if (_Fork() != 0) return;
+  // Not fork(), which would run the program's handlers.
+  if (syscall(SYS_clone, long{SIGCHLD}, 0L, 0L, 0L, 0L) != 0) return;
   prctl(PR_SET_NAME, "sluice-claim");
   dup2(claim.get(), 0);
-  closefrom(1);
+  os::close_from(1);
   const os::FileDescriptor end = os::open_process(launcher);
   if (end || errno != ESRCH) os::wait_for_input(end.get(), os::now() + kLongestClaim);
   _exit(0);

@@ -40,8 +40,7 @@ bool is_alive(pid_t process) {
 }  // namespace
 
 SilenceLimit silence_limit() {
-  const char* text = std::getenv("SLUICE_SILENCE_LIMIT");
-  return SilenceLimit::parse(text ? text : "").value_or(SilenceLimit{});
+  return SilenceLimit::parse(setting_in("SLUICE_SILENCE_LIMIT")).value_or(SilenceLimit{});
 }
 
 // Under PMIx we may have taken a wrapper for the launcher, and its children are not the tasks. Open

@@ -93,7 +93,7 @@ bool Attachment::must_await_resume() const {
 }
 
 void Attachment::wake_agent() const {
-  shm::Flag& asleep = machine().agent_asleep;
+  Flag& asleep = machine().agent_asleep;
   if (!asleep.load() || !asleep.exchange(false) || ring_agent_bell()) return;
   owes_wakeup_.store(true);
   watchdog_bell_.ring();
@@ -113,7 +113,8 @@ std::vector<int> Attachment::descriptors() const {
 }
 
 bool Attachment::has_lost_a_descriptor() const {
-  return has_agent() && (agent_bell_.get() < 0 || (agent_line_ && agent_line_->descriptor() < 0));
+  return has_agent() &&
+         (!agent_bell_.is_intact() || (agent_line_ && agent_line_->descriptor() < 0));
 }
 
 void Attachment::advance_to(shm::RankPhase phase) const {
@@ -135,6 +136,12 @@ void Attachment::report_abort(int exit_code, std::string_view what) const {
 void Attachment::tell_agent() const {
   machine().has_news.store(true);
   wake_agent();
+}
+
+// Where ranks share cores, a writer that waits for room costs two more switches of a core.
+void Attachment::ask_for_inbox_watch() const {
+  if (!has_agent() || facts().cores == shm::CoreSupply::kShort) return;
+  if (!machine().wants_inbox_watch.exchange(true)) tell_agent();
 }
 
 void Attachment::beat() const { board().heartbeat.store(os::now(), std::memory_order_relaxed); }

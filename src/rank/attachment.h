@@ -44,6 +44,7 @@ class Attachment {
   void wake_agent() const;
   // Call it after a change on this rank's board, which the agent then reads.
   void tell_agent() const;
+  void ask_for_inbox_watch() const;             // see agent/inbox_watch.h
   void beat() const;                            // renews the heartbeat
   void advance_to(shm::RankPhase phase) const;  // the next one
   // Has the agent fail the job, with `what` completing "rank 5 ...". The first report stands.

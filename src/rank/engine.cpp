@@ -3,22 +3,19 @@
 #include <fmt/format.h>
 #include <sched.h>
 
-#include <functional>
-
-#include "os/clock.h"
+#include "os/spin.h"
+#include "rank/lane_waiter.h"
 #include "rank/last_words.h"
-#include "rank/libfabric/libfabric_device.h"
+#include "rank/libfabric/fabric.h"
 #include "rank/spinning.h"
 
 namespace sluice {
 namespace {
 
-constinit thread_local bool is_background_thread = false;
+// A look takes about 10 µs from the rank.
+constexpr Duration kLookInAfter = std::chrono::milliseconds(2);
 
-void sleep_until(Time deadline, os::Doorbell& bell, os::Doorbell::Ticket ticket) {
-  if (deadline == kNever) return bell.sleep(ticket);
-  bell.sleep(ticket, std::max(deadline - os::now(), Duration{}));
-}
+constinit thread_local bool is_background_thread = false;
 
 // A condition may act, as when it claims a message, so once it holds it is not run again. The
 // caller must then be told, and before the mutex is released, since another thread could make it
@@ -38,6 +35,7 @@ class Latch {
 
 Engine::Engine(const Attachment& attachment)
     : attachment_(attachment),
+      machine_(attachment.machine()),
       board_(attachment.board()),
       inbox_(attachment.inbox()),
       pool_(os::Mapping::private_memory(attachment.facts().job.pool_bytes)),
@@ -62,9 +60,9 @@ void Engine::BackgroundThread::run(FunctionRef<void()> body) {
   body();
 }
 
-std::unique_ptr<libfabric::LibfabricDevice> Engine::open_rdma() const {
+std::unique_ptr<libfabric::Fabric> Engine::open_rdma() const {
   try {
-    return libfabric::LibfabricDevice::open_if_wanted(attachment_);
+    return libfabric::Fabric::open_if_wanted(attachment_);
   } catch (const libfabric::Unusable& problem) {
     abort(1, problem.what());
   }
@@ -81,20 +79,43 @@ void Engine::leave_rdma() {
 
 void Engine::close_connections() {
   connections_.shut_down();
-  port_.remote().close_socket();
+  port_.remote().shut_down();
   if (!rdma_) return;
   rdma_->shut_down();
   rdma_->end_thread();
 }
 
-void Engine::start(Task& task) {
-  tasks_.start(task);
-  publish_tasks();
+bool Engine::learn_of_failure() const {
+  const std::unique_lock hold = hold_back_failure();
+  return has_failed_ = true;
 }
 
-void Engine::publish_tasks() {
-  const bool has_tasks = tasks_.has_unfinished();
-  if (board_.has_tasks.load() != has_tasks) board_.has_tasks.store(has_tasks);
+void Engine::start(Task& task) { tasks_.start(task); }
+
+// After a hand-over the caller must read the inbox, for the packets that came before it.
+void Engine::hand_over_tasks(bool is_wanted) {
+  const bool hands_over = is_wanted && tasks_.has_unfinished();
+  if (hands_over == tasks_are_handed_over_) return;
+  tasks_are_handed_over_ = hands_over;
+  board_.has_tasks.store(hands_over);
+}
+
+// Whether a round of progress could do nothing but read the inbox. In a job of one machine such
+// rounds would be a third of a small message's cost.
+inline bool Engine::is_at_rest() const {
+  return has_one_machine_ && !board_.needs_attention.load() && !tasks_.has_woken() &&
+         endpoint_.is_at_rest();
+}
+
+// An answer from another core comes sooner than idle() would be ready for it.
+bool Engine::has_packet_soon() const {
+  constexpr int kLooks = 64;
+  if (!has_one_machine_ || attachment_.facts().cores != shm::CoreSupply::kForAll) return false;
+  for (int look = 0; look < kLooks && mutex_.threads_in_calls() == 1; ++look) {
+    if (inbox_.has_packet()) return true;
+    os::pause_in_spin();
+  }
+  return false;
 }
 
 bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) try {
@@ -102,18 +123,16 @@ bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing)
   const char* const call = publisher_.call();
   while (!has_failed()) {
     if (is_done()) {
-      port_.stop_volunteering();
+      port_.rendezvous().on_completion();
       return true;
     }
     publisher_.show_call(call);
-    connections_.take_watch();
     if (progress(is_done)) continue;
-    // Datagrams come in bursts, and within one there is no need to spin and poll for each.
-    if (port_.remote().may_have_datagram() && read_socket(is_done)) continue;
     if (is_done.has_held()) continue;
-    port_.volunteer_to_copy();
-    port_.hurry_receivers();
-    if (idle(receives_missing) && !has_failed()) read_socket(is_done);
+    hand_over_tasks(false);
+    port_.rendezvous().on_idle();
+    if (has_packet_soon()) continue;
+    idle(receives_missing);
   }
   return false;
 } catch (const std::bad_alloc&) {
@@ -123,25 +142,40 @@ bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing)
 bool Engine::test(FunctionRef<bool()> done) try {
   if (has_failed()) return false;
   const Latch is_done(done);
-  if (is_done()) return true;
-  if (progress(is_done) || read_socket(is_done) || is_done.has_held()) {
-    return !has_failed() && is_done();
+  LocalRendezvous& rendezvous = port_.rendezvous();
+  const bool progressed = is_done() || progress(is_done) || pump_lanes(is_done);
+  if (has_failed()) return false;
+  if (is_done.has_held() || (progressed && is_done())) {
+    rendezvous.on_completion();
+    return true;
   }
-  port_.hurry_receivers();
-  if (attachment_.facts().cores == shm::CoreSupply::kForAll) return false;
-  // The caller is likely to loop. If it kept the mutex while it gave up its core, the rank's other
-  // threads would find the mutex taken almost whenever they ran.
-  mutex_.unlock();
-  sched_yield();
-  mutex_.lock();
+  if (rendezvous.has_unhurried()) rendezvous.hurry(os::now());
+  if (!progressed) yield_after_poll();
   return false;
 } catch (const std::bad_alloc&) {
   on_out_of_memory();
 }
 
+void Engine::yield_after_poll() {
+  const shm::CoreSupply cores = attachment_.facts().cores;
+  if (cores == shm::CoreSupply::kForAll) return;
+  if (cores == shm::CoreSupply::kForRanks &&
+      !poll_yields_.is_due(!machine_.agent_asleep.load(std::memory_order_relaxed), os::now)) {
+    return;
+  }
+  // The caller is likely to loop. If it kept the mutex while it gave up its core, the rank's other
+  // threads would find the mutex taken almost whenever they ran.
+  mutex_.unlock();
+  const Time began = os::now();
+  sched_yield();
+  const Time ended = os::now();
+  mutex_.lock();
+  poll_yields_.on_yield(began, ended);
+}
+
 void Engine::catch_up(FunctionRef<bool()> has_enough) try {
   progress(has_enough);
-  if (!has_failed()) read_socket(has_enough);  // a task may have failed the job
+  pump_lanes(has_enough);
 } catch (const std::bad_alloc&) {
   on_out_of_memory();
 }
@@ -151,73 +185,111 @@ void Engine::leave_call() try {
   const auto can_wait = [&] {
     return !tasks_.has_unfinished() && inbox_.next_kind() == PacketKind::kMessage;
   };
+  Time next_look = kNever;
   if (!has_failed()) {
-    progress(can_wait);
+    hand_over_tasks(can_overlap_ && absences_.next_may_be_long());
+    connections_.prepare_to_leave();
+    if (!is_at_rest() || (inbox_.has_packet() && !can_wait())) progress(can_wait);
     connections_.leave_watch();
+    port_.rendezvous().on_leave();
+    if (tasks_.has_unfinished()) {
+      const Time now = os::now();
+      if (can_overlap_) absences_.on_leave(now);
+      if (!tasks_are_handed_over_) next_look = now + kLookInAfter;
+    }
   }
   leave_rdma();
   wake_other_waiters();
-  keep_tasks_moving();
+  publish_receiving();
   // Releasing the mutex also orders this store before the load that follows.
   board_.is_in_call.store(mutex_.threads_in_calls() > 1, std::memory_order_relaxed);
   mutex_.leave();
   // Whoever asked for attention during the call left the progress thread asleep.
   if (board_.needs_attention.load()) board_.demand_attention();
+  if (next_look != kNever && look_in_at_.exchange(next_look) == kNever) board_.progress_bell.ring();
 } catch (const std::bad_alloc&) {
   on_out_of_memory();
+}
+
+// A handshake with leave_call(): a thread that is in a call now will ask for another look.
+void Engine::look_in() {
+  look_in_at_.store(kNever);
+  if (mutex_.threads_in_calls() == 0) board_.needs_attention.store(true);
 }
 
 void Engine::serve() try {
   if (has_failed()) return board_.needs_attention.store(false);
   on_progress_thread_ = true;
+  hand_over_tasks(true);
   progress([] { return false; });
-  connections_.leave_watch();
+  port_.rendezvous().hurry(kNever);
+  connections_.leave_watch_while_program_computes();
   leave_rdma();
   on_progress_thread_ = false;
-  keep_tasks_moving();
 } catch (const std::bad_alloc&) {
   on_out_of_memory();
 }
 
-// While the program computes, a datagram can wait unless it may move a nonblocking collective on.
-void Engine::keep_tasks_moving() {
-  DatagramSocket* const socket = port_.remote().socket();
-  if (socket && idle_threads_ == 0) socket->wake_on_datagram(tasks_.has_unfinished());
+void Engine::publish_receiving() {
+  const auto received = static_cast<std::uint32_t>(endpoint_.messages_delivered());
+  board_.messages_received.store(received, std::memory_order_relaxed);
 }
 
-// Reads the inbox until has_enough(), and then sends what is due. If somebody has demanded
-// attention it reads the whole inbox, since the urgent packet may be anywhere in it.
+// Reads the inbox until has_enough(), and then sends what is due.
 bool Engine::progress(FunctionRef<bool()> has_enough) {
+  if (!inbox_.has_packet() && is_at_rest()) return false;
   bool progressed = false;
   if (board_.needs_attention.load() && board_.needs_attention.exchange(false)) {
     const std::uint32_t recoveries = attachment_.segment().recoveries_of(attachment_.index());
     if (std::exchange(recoveries_seen_, recoveries) != recoveries) endpoint_.on_recovered();
-    read_inbox([] { return false; });
-    read_datagrams([] { return false; });
+    read_what_cannot_wait(has_enough);
     port_.remote().on_attention();
-    port_.wake_inbox_waiters();
+    connections_.on_attention();
     if (status_is_due_.load()) publish_status();
     progressed = true;
   } else {
     progressed = read_inbox(has_enough);
+    // Writers that hold back ask for no attention.
+    if (board_.inbox_has_waiters.load() && inbox_.is_half_empty()) port_.wake_inbox_waiters();
   }
   connections_.look();
   return send_what_is_due(progressed);
 }
 
-// Reading the shortcuts' socket takes a system call, so it is left until the inbox is empty.
-bool Engine::read_socket(FunctionRef<bool()> has_enough) {
-  return read_datagrams(has_enough) && send_what_is_due(true);
+// An urgent packet may be anywhere in the inbox, but not among those that come after the demand for
+// attention. If the demand was for something else, a program that is receiving keeps its inbox.
+void Engine::read_what_cannot_wait(FunctionRef<bool()> has_enough) {
+  const shm::Segment& segment = attachment_.segment();
+  const bool is_filling = segment.is_inbox_filling(attachment_.index());
+  const std::uint32_t urgent_packets = inbox_.urgent_packets();
+  if (std::exchange(urgent_packets_seen_, urgent_packets) == urgent_packets && is_filling &&
+      segment.writers_hold_back(attachment_.index()) && !tasks_.has_unfinished()) {
+    if (!on_progress_thread_) read_inbox(has_enough);
+    return;
+  }
+  if (!on_progress_thread_ && board_.is_away.load()) board_.is_away.store(false);
+  if (is_filling) attachment_.ask_for_inbox_watch();
+  const shm::PacketRing::Place last = inbox_.last_reserved();
+  read_inbox([&] { return inbox_.has_read(last); });
+  port_.wake_inbox_waiters();
+}
+
+// This takes a system call, so it is left until the inbox is empty.
+bool Engine::pump_lanes(FunctionRef<bool()> has_enough) {
+  return port_.remote().can_pump() && !has_failed() && !has_enough() &&
+         port_.remote().pump_once() && progress(has_enough);
 }
 
 // Returns whether there has been progress, here or before.
 bool Engine::send_what_is_due(bool progressed) {
   progressed |= pump();
-  while (tasks_.has_unfinished() && tasks_.run(on_progress_thread_ || is_background_thread)) {
+  while (tasks_.has_woken() && tasks_.run(on_progress_thread_ || is_background_thread)) {
     if (has_failed()) return true;  // a task may have failed the job, and freed its requests
     pump();
-    publish_tasks();
     progressed = true;
+    if (tasks_.has_unfinished()) continue;
+    hand_over_tasks(false);
+    absences_.on_spell_over();
   }
   port_.remote().flush();
   if (progressed) {
@@ -228,6 +300,7 @@ bool Engine::send_what_is_due(bool progressed) {
 }
 
 bool Engine::pump() {
+  if (has_one_machine_ && endpoint_.is_at_rest()) return false;
   try {
     return endpoint_.pump();
   } catch (const ProtocolViolation& violation) {
@@ -258,11 +331,8 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
       report_damage("its inbox");
       break;
     }
-    const auto deliver = std::bind_front(&Endpoint::on_packet, &endpoint_);
     try {
-      port_.is_local(packet->header.source)
-          ? deliver(packet->header, packet->payload)
-          : port_.remote().shortcuts().on_carried(packet->header, packet->payload, deliver);
+      if (!packet->is_void) endpoint_.on_packet(packet->header, packet->payload);
     } catch (const ProtocolViolation& violation) {
       abort(1, fmt::format("found that rank {} broke the protocol: {}", packet->header.source,
                            violation.what()));
@@ -271,15 +341,6 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
   }
   if (packets > 0 && !inbox_.has_packet()) inbox_.rewind();
   return packets > 0;
-}
-
-bool Engine::read_datagrams(FunctionRef<bool()> has_enough) {
-  try {
-    return port_.remote().read_datagrams(has_enough,
-                                         std::bind_front(&Endpoint::on_packet, &endpoint_));
-  } catch (const ProtocolViolation& violation) {
-    abort(1, fmt::format("was sent a datagram that broke the protocol: {}", violation.what()));
-  }
 }
 
 void Engine::report_damage(std::string_view part) const {
@@ -292,7 +353,7 @@ void Engine::renew_hints() {
   if (has_failed() && !attachment_.machine().has_failed()) report_damage("the job's state");
   if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
     board_.is_in_call.store(mutex_.threads_in_calls() > 0);
-    publish_tasks();
+    board_.has_tasks.store(tasks_are_handed_over_);
     port_.renew_hints();
     // With no agent to audit it.
     if (!attachment_.has_agent() && attachment_.segment().is_damaged(inbox_)) {
@@ -305,55 +366,62 @@ void Engine::renew_hints() {
 }
 
 // Gives up the mutex, and spins or sleeps until there may be something new. It then takes the mutex
-// again, and returns true if the new thing is a datagram.
-bool Engine::idle(FunctionRef<int()> receives_missing) {
+// again.
+void Engine::idle(FunctionRef<int()> receives_missing) {
   const std::uint32_t progress_seen = progress_count_.load();
   const SocketConnections::Waiter waiter(connections_);
   const bool awaits_rdma = rdma_ && rdma_->prepare_to_wait();
+  // Peers are hurried under the mutex, so that comes between two spins, or in place of the sleep.
+  Time hurry_by = port_.rendezvous().deadline();
+  bool must_hurry = false;
   const auto has_news = [&] {
+    if (hurry_by != kNever && os::now() >= hurry_by) return must_hurry = true;
     return inbox_.has_packet() || board_.needs_attention.load() ||
            progress_count_.load() != progress_seen || has_failed() || waiter.has_news() ||
            (awaits_rdma && rdma_->has_news());
   };
   const bool shares_core = attachment_.facts().cores == shm::CoreSupply::kShort;
-  // Each receive needs a packet of its own, but another thread may be waiting for just one. The
+  // Each receive needs a packet of its own, but a task or another thread may need just one. The
   // count is set under the mutex, so that a thread cannot raise it after another has lowered it.
-  if (shares_core) board_.packets_awaited.store(idle_threads_ == 0 ? receives_missing() : 1);
+  if (shares_core) {
+    const bool waits_alone = idle_threads_ == 0 && !tasks_.has_unfinished();
+    board_.packets_awaited.store(waits_alone ? receives_missing() : 1);
+  }
   const Time deadline = endpoint_.deadline();
-  DatagramSocket* const socket = port_.remote().socket();
+  const LaneWaiter lanes(port_.remote(), mutex_);
   const auto sleep = [&] {
-    if (socket) socket->wake_on_datagram(true);
+    if (std::exchange(hurry_by, kNever) != kNever) return void(must_hurry = true);
+    lanes.before_sleep();
     waiter.before_sleep();
     if (awaits_rdma) rdma_->watch();
     // Writers only ever lower the count. If it were not set again, it would wrap around in the end.
     if (!shares_core) board_.packets_awaited.store(1);
     const os::Doorbell::Ticket ticket = board_.program_bell.arm();
-    if (!has_news()) sleep_until(deadline, board_.program_bell, ticket);
+    if (!has_news()) board_.program_bell.sleep_until(ticket, deadline);
   };
   ++idle_threads_;
   ++unwoken_threads_;
   mutex().unlock();
-  bool has_datagram = false;
   if (shares_core || is_background_thread) {
     sleep();
   } else {
-    has_datagram = spin_then_sleep(attachment_, socket, has_news, sleep);
+    spin_then_sleep(
+        attachment_, has_news, [&] { return lanes.help(); }, sleep);
   }
   mutex().lock();
+  if (must_hurry) port_.rendezvous().hurry(std::max(hurry_by, os::now()));
   if (progress_count_.load() == progress_seen) --unwoken_threads_;
-  if (--idle_threads_ == 0 && socket) socket->wake_on_datagram(false);
-  return has_datagram;
+  --idle_threads_;
+  lanes.finish();
 }
 
 void Engine::publish_status() {
   status_is_due_.store(false);
   RankCounters counters = endpoint_.counters();
-  counters.shortcut_packets = port_.remote().shortcuts().counters().packets;
-  counters.shortcut_repeats = port_.remote().shortcuts().counters().repeats;
+  counters.lane_packets = port_.remote().lanes().packets_delivered();
   board_.counters.store(counters);
   if (has_failed()) return;  // pending requests may be gone
   const Time now = os::now();
-  const DatagramSocket* const socket = port_.remote().socket();
   // A signal handler can keep a woken thread from its finished request for any time.
   const bool has_unread_news =
       inbox_.has_packet() || board_.needs_attention.load() || unwoken_threads_ < idle_threads_;
@@ -364,8 +432,7 @@ void Engine::publish_status() {
                                     .waiting_threads = idle_threads_,
                                     .background_threads = background_threads_.load(),
                                     .socket_watchers = connections_.thread_count() +
-                                                       (rdma_ ? rdma_->thread_count() : 0) +
-                                                       (socket ? socket->thread_count() : 0),
+                                                       (rdma_ ? rdma_->thread_count() : 0),
                                     .is_in_call = mutex().threads_in_calls() > 0,
                                     .has_unread_news = has_unread_news})});
 }

@@ -26,6 +26,9 @@
 #include <mutex>
 
 #include "os/call_lock.h"
+#include "os/clock.h"
+#include "rank/absences.h"
+#include "rank/poll_yields.h"
 #include "rank/runtime.h"
 #include "rank/shared_port.h"
 #include "rank/socket_connections.h"
@@ -33,7 +36,7 @@
 
 namespace sluice {
 namespace libfabric {
-class LibfabricDevice;
+class Fabric;
 }
 
 class Engine {
@@ -59,11 +62,7 @@ class Engine {
   // Once this is true it stays so, whatever is written to shared memory, because the program may by
   // then have destroyed its pending requests.
   bool has_failed() const {
-    if (has_failed_.load()) return true;
-    if (!attachment_.machine().has_failed()) [[likely]]
-      return false;
-    const std::unique_lock hold = hold_back_failure();
-    return has_failed_ = true;
+    return has_failed_.load() || (machine_.has_failed() && learn_of_failure());
   }
   // While this is held, a thread that is about to learn of a failure waits.
   std::unique_lock<std::mutex> hold_back_failure() const { return std::unique_lock(failure_gate_); }
@@ -79,10 +78,17 @@ class Engine {
   void enter_call() {
     mutex_.enter();
     board_.is_in_call.store(true, std::memory_order_relaxed);
+    if (absences_.is_away()) [[unlikely]]
+      absences_.on_return(os::now());
+    port_.rendezvous().on_enter();
   }
   void leave_call();
   // For the progress thread. It handles everything that has arrived, and sends what is due.
   void serve();
+  // For the same thread, without the mutex. A program that has left tasks pending is expected back
+  // soon. The thread calls look_in() at this time, in case it has stayed away.
+  Time look_in_at() const { return look_in_at_.load(); }
+  void look_in();
 
   // After MPI_Finalize, when the other threads have ended.
   void close_connections();
@@ -109,34 +115,49 @@ class Engine {
   [[noreturn]] void abort(int exit_code, std::string_view what) const;
 
  private:
+  [[gnu::cold]] bool learn_of_failure() const;
+  bool is_at_rest() const;
+  bool has_packet_soon() const;
   bool progress(FunctionRef<bool()> has_enough);
   bool read_inbox(FunctionRef<bool()> has_enough);
+  void read_what_cannot_wait(FunctionRef<bool()> has_enough);
   bool pump();
-  bool read_socket(FunctionRef<bool()> has_enough);
-  bool read_datagrams(FunctionRef<bool()> has_enough);
+  bool pump_lanes(FunctionRef<bool()> has_enough);
   bool send_what_is_due(bool progressed);
-  void keep_tasks_moving();
-  std::unique_ptr<libfabric::LibfabricDevice> open_rdma() const;
+  void publish_receiving();
+  std::unique_ptr<libfabric::Fabric> open_rdma() const;
+  void yield_after_poll();
   void leave_rdma();
   [[noreturn]] void on_out_of_memory() const;
   void report_damage(std::string_view part) const;
   void publish_pressure();
-  void publish_tasks();
-  bool idle(FunctionRef<int()> receives_missing);
+  void hand_over_tasks(bool is_wanted);
+  void idle(FunctionRef<int()> receives_missing);
   void wake_other_waiters();
 
   const Attachment& attachment_;
+  const bool has_one_machine_ = attachment_.facts().job.shape.nodes == 1;
+  // With no network to wait for and no spare core, the progress thread can only take turns with the
+  // program.
+  const bool can_overlap_ = !has_one_machine_ || attachment_.facts().bound_to.size() !=
+                                                     attachment_.segment().rank_count();
+  shm::MachineBoard& machine_;
   shm::RankBoard& board_;
   shm::PacketRing& inbox_;
   os::CallLock mutex_{};
   std::uint32_t recoveries_seen_ = 0;
+  std::uint32_t urgent_packets_seen_ = 0;
   os::Mapping pool_;
   os::Mapping send_area_;
   SharedPort port_;
   SocketConnections connections_;
-  std::unique_ptr<libfabric::LibfabricDevice> rdma_;  // null without --bulk libfabric
+  std::unique_ptr<libfabric::Fabric> rdma_;  // null without --bulk libfabric
   Endpoint endpoint_;
   Tasks tasks_;
+  Absences absences_;                   // from pending tasks
+  bool tasks_are_handed_over_ = false;  // so any packet wakes the progress thread
+  std::atomic<Time> look_in_at_ = kNever;
+  PollYields poll_yields_;
   mutable std::mutex failure_gate_;
   mutable std::atomic<bool> has_failed_ = false;
   bool on_progress_thread_ = false;

@@ -2,13 +2,16 @@
 // the core that it is using. These helpers start them accordingly.
 #pragma once
 
+#include <atomic>
 #include <csignal>
+#include <memory>
 #include <system_error>
 #include <thread>
 
 #include "os/cpu_set.h"
 #include "os/resource_limits.h"
 #include "os/scheduling.h"
+#include "os/thread_variables.h"
 #include "rank/own_threads.h"
 #include "shm/segment.h"
 
@@ -57,7 +60,17 @@ std::thread start_library_thread(const char* name, std::initializer_list<int> al
                                  const os::CpuSet& cpus, Body body) {
   const BlockedSignals blocked(allowed);
   try {
-    return std::thread(as_library_thread(name, cpus, body));
+    // The C library may take those variables from the program's malloc(), which need have no lock.
+    // So the program stands still meanwhile.
+    const auto is_ready = std::make_shared<std::atomic<bool>>();
+    std::thread thread(as_library_thread(name, cpus, [is_ready, body] {
+      os::allocate_thread_variables();
+      is_ready->store(true);
+      is_ready->notify_one();
+      body();
+    }));
+    is_ready->wait(false);
+    return thread;
   } catch (const std::system_error& error) {
     os::fail_to_make_thread(error.code().value());
   }

@@ -1,7 +1,6 @@
 #include "rank/lost_filter.h"
 
 #include <poll.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -22,8 +21,7 @@ constexpr int kMsBetweenLooks = 10;
 std::atomic<pid_t> guarded = 0;
 // These are set before `guarded`, and outlive MPI_Finalize.
 const std::atomic<bool>* was_signalled = nullptr;
-shm::Flag* has_lost_a_filter = nullptr;
-std::atomic<std::uint64_t>* unread_pipes = nullptr;
+Flag* has_lost_a_filter = nullptr;
 
 constexpr std::array kStreams{STDOUT_FILENO, STDERR_FILENO};
 
@@ -46,16 +44,11 @@ void on_sigpipe(int /*unused*/) {
   errno = error;
 }
 
-// What the filter held is lost even if the program prints nothing more. But it may have left by
-// itself long before the signal, which only the launcher knows.
+// What the filter held is lost even if the program prints nothing more. It may also have left by
+// itself before the signal, but nothing tells us that.
 [[gnu::destructor]] void look_for_loss() {
   if (guarded.load() != getpid() || !was_signalled->load()) return;
-  for (std::size_t i = 0; i < kStreams.size(); ++i) {
-    struct stat pipe {};
-    if (os::has_no_reader(kStreams[i]) && fstat(kStreams[i], &pipe) == 0) {
-      unread_pipes[i].store(pipe.st_ino);
-    }
-  }
+  if (std::ranges::any_of(kStreams, os::has_no_reader)) has_lost_a_filter->store(true);
 }
 
 }  // namespace
@@ -69,10 +62,8 @@ LostFilterGuard::LostFilterGuard(const Attachment& attachment) {
   was_signalled =
       static_cast<std::atomic<bool>*>(os::map_again_for_good(&attachment.agent().was_signalled));
   has_lost_a_filter =
-      static_cast<shm::Flag*>(os::map_again_for_good(&attachment.machine().has_lost_a_filter));
-  unread_pipes = static_cast<std::atomic<std::uint64_t>*>(
-      os::map_again_for_good(attachment.board().unread_pipes.data()));
-  if (!was_signalled || !has_lost_a_filter || !unread_pipes) return;
+      static_cast<Flag*>(os::map_again_for_good(&attachment.machine().has_lost_a_filter));
+  if (!was_signalled || !has_lost_a_filter) return;
   guarded.store(getpid());
   struct sigaction action {};
   sigaction(SIGPIPE, nullptr, &action);

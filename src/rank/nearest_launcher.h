@@ -16,9 +16,4 @@ enum class Launcher : std::uint8_t {
 
 Launcher nearest_launcher();
 
-// Whether a container hides our launchers, one of which is an `mpiexec -pmi-port`, and an mpiexec
-// has left us its socket with this number or a higher one. Slurm and the launchers that serve PMIx
-// pass on no descriptors, so none of them stands between that mpiexec and us.
-bool is_below_a_hidden_pmi_port(int lowest_descriptor);
-
 }  // namespace sluice

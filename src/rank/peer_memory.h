@@ -1,6 +1,5 @@
-// A large message from a rank on this machine would be copied twice on its way through an inbox. So
-// the receiver reads it straight from the sender's memory, with process_vm_readv. The SharedPort
-// calls this, under the engine's mutex.
+// Reads a large message straight from the memory of a rank on this machine, with process_vm_readv.
+// LocalRendezvous calls this, under the engine's mutex.
 #pragma once
 
 #include "rank/attachment.h"

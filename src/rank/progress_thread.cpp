@@ -50,12 +50,13 @@ void ProgressThread::run() {
   bool is_exiting = false;
   while (!quit_.load()) {
     if (engine_.is_exit_due() && !std::exchange(is_exiting, true)) exit_for_the_program();
+    if (os::now() >= engine_.look_in_at()) engine_.look_in();
     if (is_needed()) {
       const std::lock_guard lock(engine_.mutex());
       if (is_needed()) engine_.serve();
     } else {
       const os::Doorbell::Ticket ticket = bell.arm();
-      if (!is_needed() && !quit_.load()) bell.sleep(ticket);
+      if (!is_needed() && !quit_.load()) bell.sleep_until(ticket, engine_.look_in_at());
     }
   }
 }

@@ -1,17 +1,17 @@
 #include "rank/remote_path.h"
 
-#include "os/clock.h"
-
 namespace sluice {
 
-RemotePath::RemotePath(const Attachment& attachment)
-    : attachment_(attachment),
-      shortcuts_({.self = attachment.rank(),
-                  .ranks = attachment.facts().job.shape.ranks,
-                  .key = attachment.facts().shortcuts.key,
-                  .are_allowed = attachment.facts().shortcuts.are_allowed},
-                 *this),
-      may_open_socket_(attachment.facts().shortcuts.are_allowed) {}
+std::optional<Bytes> RemotePath::reserve(RankId destination, std::size_t payload_bytes) {
+  using Way = RankLanes::Room::Way;
+  RankLanes::Room room = lanes_.reserve(destination, payload_bytes);
+  if (room.way == Way::kWait) {
+    attachment_.board().awaits_lane_room.store(true);
+    room = lanes_.reserve(destination, payload_bytes);
+  }
+  if (room.way == Way::kAgents) return reserve_in_outbox(payload_bytes);
+  return room.way == Way::kLane ? std::optional(room.payload) : std::nullopt;
+}
 
 std::optional<Bytes> RemotePath::reserve_in_outbox(std::size_t payload_bytes) {
   shm::PacketRing& outbox = attachment_.outbox();
@@ -33,59 +33,25 @@ std::optional<Bytes> RemotePath::reserve_in_outbox(std::size_t payload_bytes) {
     attachment_.show_writing_to(nullptr);
     return std::nullopt;
   }
-  reserved_ = *room;
+  reserved_in_outbox_ = room;
   return room->payload;
 }
 
-void RemotePath::commit_to_outbox(const PacketHeader& header) {
-  shm::PacketRing::commit(reserved_, header);
+void RemotePath::commit(const PacketHeader& header) {
+  if (!reserved_in_outbox_) return lanes_.commit(header);
+  const shm::PacketRing::Reservation room = *std::exchange(reserved_in_outbox_, std::nullopt);
+  shm::PacketRing::commit(room, header);
   attachment_.show_writing_to(nullptr);
-  outbox_is_fresh_ = !reserved_.is_filling;
-  if (reserved_.is_filling) attachment_.wake_agent();
+  lanes_.on_given_to_agent(header.destination);
+  outbox_is_fresh_ = !room.is_filling;
+  if (room.is_filling) attachment_.wake_agent();
 }
 
-std::optional<DatagramAddress> RemotePath::datagram_address() {
-  if (std::exchange(may_open_socket_, false) && link::can_make_tags()) {
-    try {
-      link::prepare_cryptography();
-      socket_ = std::make_unique<DatagramSocket>(attachment_);
-    } catch (const std::system_error&) {
-      return std::nullopt;  // the agents carry everything, as they did until now
-    }
-  }
-  if (!socket_) return std::nullopt;
-  // The kernel may set aside twice a datagram's size for it.
-  return DatagramAddress{socket_->port(),
-                         socket_->buffer_bytes() / 2 / ShortcutLimits{}.most_active};
+bool RemotePath::pump_once() {
+  if (!attend(false)) return false;
+  const bool has_moved = lanes_.pump() > 0;
+  lanes_.see_to_unsent();
+  return has_moved;
 }
-
-ShortcutWire::Sent RemotePath::send_datagram(RankId destination, std::uint16_t port,
-                                             ConstBytes datagram) {
-  if (!socket_) return Sent::kNo;
-  const NodeId node = attachment_.facts().job.shape.node_of(destination);
-  os::SocketAddress address = attachment_.segment().addresses()[node];
-  address.set_port(port);
-  return socket_->send(address, datagram);
-}
-
-bool RemotePath::read_datagrams(FunctionRef<bool()> has_enough, PacketSink sink) {
-  // A stranger's flood must not keep this rank from its other work.
-  constexpr int kMostAtOnce = 64;
-  int datagrams = 0;
-  for (; socket_ && datagrams < kMostAtOnce && !has_enough(); ++datagrams) {
-    may_have_datagram_ =
-        socket_->receive([&](ConstBytes datagram) { shortcuts_.on_datagram(datagram, sink); });
-    if (!may_have_datagram_) break;
-  }
-  return datagrams > 0;
-}
-
-std::uint32_t RemotePath::recovery_phase() {
-  shm::Flag& awaits_resume = attachment_.board().awaits_resume;
-  if (!awaits_resume.load()) awaits_resume.store(true);
-  return attachment_.segment().agent().recovery_phase.load();
-}
-
-Time RemotePath::now() const { return os::now(); }
 
 }  // namespace sluice

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "os/resource_limits.h"
+#include "os/thread_variables.h"
 #include "pmi/client.h"
 #include "protocol/common/crypto/one_time_tags.h"
 #include "rank/hosted/dead_filter.h"
@@ -52,6 +53,7 @@ struct Runtime::Parts {
 };
 
 Runtime::Runtime() : parts_(std::make_unique<Parts>()) {
+  os::allocate_thread_variables();
   // A library that is loaded later would take address space that the program has counted on.
   if (shape().nodes > 1) link::guard_against_the_programs_openssl(os::is_address_space_limited());
   parts_->pass(*this, shm::RankPhase::kJoined, parts_->attachment.agent().started);

@@ -1,10 +1,13 @@
 #include "rank/socket_connections.h"
 
+#include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <pthread.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
+#include <sys/timerfd.h>
 
 #include "base/check.h"
 #include "os/local_socket.h"
@@ -13,6 +16,7 @@ namespace sluice {
 namespace {
 
 constexpr ConnectionId kTheLine = 0;
+constexpr ConnectionId kTheTimer = ~ConnectionId{0};
 constexpr std::size_t kMostPieces = 4;
 
 std::atomic<SocketConnections*> connections_of_this_process = nullptr;
@@ -59,7 +63,12 @@ void SocketConnections::start() {
       os::FileDescriptor(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")));
   epoll_event input{.events = EPOLLIN | EPOLLET, .data = {.u64 = kTheLine}};
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, line_.get(), &input), "epoll_ctl");
-  watcher_ = std::make_unique<SocketWatcher>(attachment_, epoll_);
+  timer_ = os::KeptDescriptor(os::FileDescriptor(
+      os::checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")));
+  input.data.u64 = kTheTimer;
+  os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, timer_.get(), &input), "epoll_ctl");
+  watcher_ =
+      std::make_unique<SocketWatcher>(attachment_, epoll_, [this] { return needs_watcher(); });
   connections_of_this_process.store(this);
   pthread_atfork(nullptr, nullptr, close_in_child);
 }
@@ -69,9 +78,10 @@ void SocketConnections::start() {
 void SocketConnections::close_in_child() {
   const SocketConnections* connections = connections_of_this_process.exchange(nullptr);
   if (!connections) return;
-  for (const Socket& socket : connections->sockets_) ::close(socket.fd.get());
-  ::close(connections->line_.get());
-  ::close(connections->epoll_.get());
+  for (const Socket& socket : connections->sockets_) ::close(socket.fd.get_if_intact());
+  ::close(connections->line_.get_if_intact());
+  ::close(connections->timer_.get_if_intact());
+  ::close(connections->epoll_.get_if_intact());
   connections->watcher_->close_in_child();
 }
 
@@ -90,7 +100,8 @@ void SocketConnections::abandon() {
 }
 
 bool SocketConnections::ask(const shm::LineRequest& request) {
-  if (send(line_.get(), &request, sizeof request, MSG_NOSIGNAL) == sizeof request) return true;
+  if (send(line_.get_if_intact(), &request, sizeof request, MSG_NOSIGNAL) == sizeof request)
+    return true;
   abandon();
   return false;
 }
@@ -100,17 +111,27 @@ bool SocketConnections::dial(RankId peer) {
   return listen() && ask({shm::LineRequest::Kind::kDial, peer});
 }
 
+bool SocketConnections::needs_watcher() {
+  constexpr int kTicksUntilIdle = 4;
+  ticks_without_events_ =
+      had_events_.exchange(false) ? 0 : std::min(ticks_without_events_ + 1, kTicksUntilIdle);
+  return !was_polled_.exchange(false) || ticks_without_events_ == kTicksUntilIdle;
+}
+
 void SocketConnections::take_events() {
-  if (!is_usable_) return;
-  std::array<epoll_event, 2 * kMostConnectionsEachWay + 1> events;
+  was_polled_.store(true, std::memory_order_relaxed);
+  std::array<epoll_event, 2 * kMostConnectionsEachWay + 2> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
   if (count < 0 && errno != EINTR) return abandon();
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     is_stirred_ = true;
+    had_events_.store(true, std::memory_order_relaxed);
     line_is_readable_ |= event.data.u64 == kTheLine;
+    if (event.data.u64 == kTheTimer) timer_is_set_for_ = kNever;
     for (Socket& socket : sockets_) {
       if (socket.id == 0 || socket.id != event.data.u64) continue;
       socket.is_readable |= (event.events & ~EPOLLOUT) != 0;
+      socket.has_ended |= (event.events & ~(EPOLLIN | EPOLLOUT)) != 0;
       socket.is_writable |= (event.events & ~EPOLLIN) != 0;
     }
   }
@@ -139,9 +160,9 @@ std::optional<RankConnection> SocketConnections::take_news() {
 bool SocketConnections::add(const RankConnection& connection, os::FileDescriptor fd) {
   Socket& socket = socket_of(0);
   try {
-    socket.guard = os::SendGuard(fd.get());
     socket.fd = os::KeptDescriptor(std::move(fd));
-    epoll_event any{.events = EPOLLIN | EPOLLOUT | EPOLLET, .data = {.u64 = connection.id}};
+    epoll_event any{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+                    .data = {.u64 = connection.id}};
     os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket.fd.get(), &any), "epoll_ctl");
   } catch (const std::system_error&) {
     socket = {};
@@ -165,18 +186,25 @@ std::optional<std::size_t> SocketConnections::read(ConnectionId id, std::span<co
   std::array<iovec, kMostPieces> vectors;
   msghdr message = message_of(pieces, vectors);
   const ssize_t bytes = recvmsg(socket.fd.get(), &message, MSG_DONTWAIT);
-  if (bytes > 0) {
-    socket.owes_acknowledgement = socket.receives_data;
-    return bytes;
+  if (bytes == 0 || (bytes < 0 && errno != EAGAIN)) return std::nullopt;
+  if (bytes < 0) {
+    on_emptied(socket);
+    return 0;
   }
-  if (bytes == 0 || errno != EAGAIN) return std::nullopt;
+  socket.owes_acknowledgement = socket.receives_data;
+  ssize_t wanted = 0;
+  for (const Bytes piece : pieces) wanted += std::ssize(piece);
+  // The end of a connection is reported only once, perhaps together with its last bytes.
+  if (bytes < wanted && !socket.has_ended) on_emptied(socket);
+  return bytes;
+}
+
+void SocketConnections::on_emptied(Socket& socket) {
   socket.is_readable = false;
-  if (std::exchange(socket.owes_acknowledgement, false)) {
-    // TCP would wait up to 40 ms for a reply to carry it, and a recovery would wait with it.
-    const int on = 1;
-    setsockopt(socket.fd.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
-  }
-  return 0;
+  if (!std::exchange(socket.owes_acknowledgement, false)) return;
+  // TCP would wait up to 40 ms for a reply to carry it, and a recovery would wait with it.
+  const int on = 1;
+  setsockopt(socket.fd.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
 }
 
 std::optional<std::size_t> SocketConnections::write(ConnectionId id,
@@ -192,7 +220,7 @@ std::optional<std::size_t> SocketConnections::write(ConnectionId id,
   }
   std::array<iovec, kMostPieces> vectors;
   const msghdr message = message_of(pieces, vectors);
-  const ssize_t bytes = socket.guard.send(socket.fd.get(), message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  const ssize_t bytes = sendmsg(socket.fd.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
   const int error = errno;
   busy_connection.store(0);
   if (job_is_stopped()) attachment_.wake_agent();  // its drain is waiting for this
@@ -205,6 +233,37 @@ std::optional<std::size_t> SocketConnections::write(ConnectionId id,
   return 0;
 }
 
+std::uint64_t SocketConnections::bytes_unacknowledged(ConnectionId id) {
+  const Socket& socket = socket_of(id);
+  int bytes = 0;
+  // After a reset the kernel goes on counting the bytes that it has thrown away.
+  if (!socket.has_ended) ioctl(socket.fd.get(), SIOCOUTQ, &bytes);
+  return bytes;
+}
+
+Duration SocketConnections::least_round_trip(ConnectionId id) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket_of(id).fd.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  // Until there has been a measurement, the least is the largest number there is.
+  return std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
+}
+
+void SocketConnections::expect(const Outlook& outlook) {
+  outlook_ = is_usable_ ? outlook : Outlook{};
+  wake_by(outlook_.wake_at);
+}
+
+// A timer that goes off too early costs less than setting it again each time.
+void SocketConnections::wake_by(Time time) {
+  if (time >= timer_is_set_for_) return;
+  timer_is_set_for_ = time;
+  const std::chrono::nanoseconds wait = std::max(time - os::now(), Duration{1});
+  constexpr std::chrono::seconds kSecond(1);
+  const itimerspec once{.it_value = {wait / kSecond, (wait % kSecond).count()}};
+  if (timerfd_settime(timer_.get(), 0, &once, nullptr) < 0) abandon();
+}
+
 void SocketConnections::close(ConnectionId id) {
   Socket& socket = socket_of(id);
   // The agent's copy keeps the socket open, and so in the epoll set, until the agent has read this.
@@ -213,22 +272,19 @@ void SocketConnections::close(ConnectionId id) {
   if (is_usable_) ask({.kind = shm::LineRequest::Kind::kRelease, .connection = id});
 }
 
-SocketConnections::Waiter::Waiter(SocketConnections& connections) {
-  if (connections.outlook_.is_waiting) {
-    polled_ = &connections;
-  } else if (connections.is_usable_) {
-    connections.watcher_->switch_on();
-  }
-}
+SocketConnections::Waiter::Waiter(SocketConnections& connections)
+    : connections_(connections.is_usable_ ? &connections : nullptr),
+      awaits_them_(connections.outlook_.is_waiting) {}
 
 bool SocketConnections::Waiter::has_news() const {
-  if (!polled_) return false;
-  pollfd events{.fd = polled_->epoll_.get(), .events = POLLIN};
+  if (!connections_ || (!awaits_them_ && connections_->watcher_->is_on())) return false;
+  connections_->was_polled_.store(true, std::memory_order_relaxed);
+  pollfd events{.fd = connections_->epoll_.get(), .events = POLLIN};
   return poll(&events, 1, 0) > 0;
 }
 
 void SocketConnections::Waiter::before_sleep() const {
-  if (polled_) polled_->watcher_->switch_on();
+  if (connections_) connections_->watcher_->switch_on();
 }
 
 }  // namespace sluice

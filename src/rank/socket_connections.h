@@ -2,19 +2,19 @@
 // Endpoint decides what to read and write (protocol/common/rank_connections.h), and this class
 // makes the system calls.
 //
-// Somebody must notice when a socket becomes ready. A thread that waits for a connection in an MPI
-// call polls the sockets itself, between take_watch() and leave_watch(). At all other times a
-// SocketWatcher does.
+// Somebody must notice when a socket becomes ready. The first time, a SocketWatcher does. It then
+// stays off, and the program's calls poll the sockets, for as long as those calls and the traffic
+// keep coming. So data that arrives between two calls of an exchange wakes no thread.
 //
 // Nothing is opened, and no thread is started, before the first listen() or dial(). The sockets are
-// in the program's descriptor table, so each is checked before each use. If the program closes
-// them, the connections are lost, and this rank does without any from then on.
+// in the program's descriptor table. If the program closes them, the connections are lost, and this
+// rank does without any from then on.
 #pragma once
 
 #include <array>
 #include <memory>
 
-#include "os/send_guard.h"
+#include "os/clock.h"
 #include "protocol/common/rank_connections.h"
 #include "rank/attachment.h"
 #include "rank/socket_watcher.h"
@@ -34,22 +34,29 @@ class SocketConnections final : public RankConnections {
   bool take_stir() override { return std::exchange(is_stirred_, false); }
   std::optional<std::size_t> read(ConnectionId id, std::span<const Bytes> pieces) override;
   std::optional<std::size_t> write(ConnectionId id, std::span<const ConstBytes> pieces) override;
+  std::uint64_t bytes_unacknowledged(ConnectionId id) override;
+  Duration least_round_trip(ConnectionId id) override;
   void close(ConnectionId id) override;
   bool job_is_stopped() const override { return attachment_.agent().is_stopped(); }
-  void expect(const Outlook& outlook) override { outlook_ = is_usable_ ? outlook : Outlook{}; }
+  void expect(const Outlook& outlook) override;
 
   // Learns which sockets have become ready. It makes no system call while the watcher is on and
   // nothing is awaited, so small messages do not pay for connections that are idle.
   void look() {
-    if (watcher_ && (outlook_.is_waiting || !watcher_->is_on())) take_events();
+    if (!std::exchange(skips_a_look_, false) && needs_polling()) take_events();
   }
-  // The caller is about to wait. If it is for a connection, it looks at the sockets itself.
-  void take_watch() {
-    if (outlook_.is_waiting) watcher_->switch_off();
-  }
-  // The caller is about to return to the program, or to sleep. If a transfer can go on at once, the
-  // progress thread has to take it over.
+  // What has arrived can stay in the sockets until the program waits. Reading it at the end of each
+  // call would delay the sends that follow, and cost a copy for the receives that follow.
+  void prepare_to_leave() { skips_a_look_ = !outlook_.next_send_needs_news; }
+  void on_attention() { skips_a_look_ = false; }
+  // The caller is about to return to the program. If a transfer can go on at once, the progress
+  // thread takes it over, unless another call comes soon.
   void leave_watch() {
+    constexpr Duration kTimeForNextCall = std::chrono::microseconds(500);
+    if (outlook_.can_go_on) wake_by(os::now() + kTimeForNextCall);
+  }
+  // For the progress thread, at the end of its turn.
+  void leave_watch_while_program_computes() {
     if (!is_usable_) return;
     outlook_.can_go_on ? attachment_.board().needs_attention.store(true) : watcher_->switch_on();
   }
@@ -63,7 +70,8 @@ class SocketConnections final : public RankConnections {
     void before_sleep() const;  // from then on a ready socket rings the rank's doorbell
 
    private:
-    const SocketConnections* polled_ = nullptr;
+    SocketConnections* connections_ = nullptr;  // null if they are not usable
+    bool awaits_them_ = false;
   };
 
   int thread_count() const { return watcher_ && watcher_->is_running() ? 1 : 0; }
@@ -74,15 +82,19 @@ class SocketConnections final : public RankConnections {
   struct Socket {
     ConnectionId id = 0;  // 0: this place is free
     os::KeptDescriptor fd;
-    os::SendGuard guard;
     bool is_readable = false;
     bool is_writable = false;
+    bool has_ended = false;
     bool receives_data = false;
     bool owes_acknowledgement = false;
   };
 
   void start();
+  bool needs_polling() const { return is_usable_ && (outlook_.is_waiting || !watcher_->is_on()); }
+  bool needs_watcher();
+  void wake_by(Time time);
   void take_events();
+  static void on_emptied(Socket& socket);
   void abandon();
   bool ask(const shm::LineRequest& request);
   bool add(const RankConnection& connection, os::FileDescriptor fd);
@@ -95,10 +107,17 @@ class SocketConnections final : public RankConnections {
   os::KeptDescriptor line_;  // to the agent
   bool line_is_readable_ = false;
   bool is_stirred_ = false;
-  os::KeptDescriptor epoll_;  // edge-triggered, over the line and the sockets
+  os::KeptDescriptor timer_;
+  Time timer_is_set_for_ = kNever;
+  os::KeptDescriptor epoll_;  // edge-triggered, over the line, the timer and the sockets
   std::array<Socket, 2 * kMostConnectionsEachWay> sockets_;
+  // Hints for needs_watcher(), which runs on the watcher's thread and clears them.
+  std::atomic<bool> was_polled_ = false;
+  std::atomic<bool> had_events_ = false;
+  int ticks_without_events_ = 0;
   std::unique_ptr<SocketWatcher> watcher_;
   Outlook outlook_;
+  bool skips_a_look_ = false;
 };
 
 }  // namespace sluice

@@ -3,17 +3,17 @@
 #pragma once
 
 #include "base/function_ref.h"
-#include "rank/datagram_socket.h"
+#include "rank/attachment.h"
 
 namespace sluice {
 
-// A thread of the program calls this without the engine's mutex. It polls `has_news` and the socket
-// for a short while, and calls `sleep` if nothing has come by then. It returns true if it found a
-// datagram. `socket` may be null.
+// A thread of the program calls this without the engine's mutex. It polls `has_news` for a short
+// while, and calls `sleep` if nothing has come by then. In between it calls `help`, and begins that
+// while anew whenever this returns true.
 //
 // With a rank on every core the agent has none, and needs that of a rank that is waiting. Such a
-// rank therefore yields after every few looks, and shows on its board which core it is on.
-bool spin_then_sleep(const Attachment& attachment, const DatagramSocket* socket,
-                     FunctionRef<bool()> has_news, FunctionRef<void()> sleep);
+// rank therefore shows on its board which core it is on, and sleeps if the agent is awake there.
+void spin_then_sleep(const Attachment& attachment, FunctionRef<bool()> has_news,
+                     FunctionRef<bool()> help, FunctionRef<void()> sleep);
 
 }  // namespace sluice

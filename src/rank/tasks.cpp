@@ -6,7 +6,7 @@ void Task::wake() { owner_->queue_for(*this).include(*this); }
 
 void Tasks::start(Task& task) {
   task.owner_ = this;
-  ++unfinished_;
+  if (!task.is_standing()) ++unfinished_;
   advance(task);
 }
 

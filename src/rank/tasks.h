@@ -19,6 +19,8 @@ class Task : public CompletionListener {
   virtual bool done() const = 0;
   // Whether advance() may run the program's own code, which must stay off the progress thread.
   virtual bool calls_the_program() const { return false; }
+  // A standing task is never done. Its packets are urgent, so others need not wake the rank for it.
+  virtual bool is_standing() const { return false; }
 
   // Has advance() called again soon.
   void wake();
@@ -37,6 +39,7 @@ class Tasks {
   void start(Task& task);
   // Advances those that have been woken. False if there were none that this thread may run.
   bool run(bool on_progress_thread);
+  bool has_woken() const { return !for_any_.empty() || !for_program_.empty(); }
   bool has_unfinished() const { return unfinished_ > 0; }
 
  private:

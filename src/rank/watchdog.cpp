@@ -36,8 +36,8 @@ Duration longest_refusal(SilenceLimit limit) {
 }
 
 // With the agent gone, nobody may be reading; and this thread has yet to end the process.
-bool can_print_at_once() {
-  pollfd error{.fd = STDERR_FILENO, .events = POLLOUT};
+bool can_print_at_once(int stream) {
+  pollfd error{.fd = stream, .events = POLLOUT};
   return poll(&error, 1, 0) > 0;
 }
 
@@ -60,12 +60,12 @@ std::string cause_of_loss(const Attachment& attachment, const std::string& how) 
 }
 
 // Even dprintf takes a lock, which a thread that is blocked in fflush(NULL) holds.
-void print_line(std::string_view start, std::string_view rest) {
+void print_line(int stream, std::string_view start, std::string_view rest) {
   const auto part = [](std::string_view text) {
     return iovec{const_cast<char*>(text.data()), text.size()};
   };
   const std::array parts{part(start), part(rest), part("\n")};
-  std::ignore = writev(STDERR_FILENO, parts.data(), parts.size());
+  std::ignore = writev(stream, parts.data(), parts.size());
 }
 
 }  // namespace
@@ -120,7 +120,7 @@ void Watchdog::run() {
 
 void Watchdog::keep_descriptors() const {
   std::vector<int> kept = attachment_.descriptors();
-  kept.push_back(STDERR_FILENO);  // as it is now, and not whatever file gets its number later
+  if (keeps_standard_error_) kept.push_back(STDERR_FILENO);
   os::take_private_descriptor_table(std::move(kept));
 }
 
@@ -263,12 +263,15 @@ bool Watchdog::does_another_announce() const {
 }
 
 bool Watchdog::announce(const std::string& cause) const {
-  if (!can_print_at_once() || !attachment_.machine().claim_announcement()) return false;
+  const os::FileDescriptor borrowed =
+      keeps_standard_error_ ? os::FileDescriptor() : os::borrow_standard_error();
+  const int stream = keeps_standard_error_ ? STDERR_FILENO : borrowed.get();
+  if (!can_print_at_once(stream) || !attachment_.machine().claim_announcement()) return false;
   try {
     const std::string earlier = attachment_.segment().failure_cause();
-    print_line("sluice: ", os::fatal_line(earlier.empty() ? cause : earlier));
+    print_line(stream, "sluice: ", os::fatal_line(earlier.empty() ? cause : earlier));
   } catch (const std::bad_alloc&) {
-    print_line("sluice: job-fatal error: ", cause);
+    print_line(stream, "sluice: job-fatal error: ", cause);
   }
   return true;
 }

@@ -55,6 +55,8 @@ class Watchdog {
   const std::string cause_of_death_;
   const std::string cause_of_silence_;
   std::array<os::KeptDescriptor, 2> output_pipes_ = os::hold_output_pipes();
+  // Any other file is the program's, which may close it and wait for its reader to see the end.
+  const bool keeps_standard_error_ = os::is_launchers_pipe(STDERR_FILENO);
   unsigned ticks_ = 0;
   Time last_look_{};
   Time agent_may_wake_until_{};  // after a pause of our own

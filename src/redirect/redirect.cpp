@@ -4,16 +4,16 @@
 // Sluice into every command of a job script, and ahead of a profiler that the program is linked to.
 // This one is in those commands too, so it needs nothing but the C library.
 //
-// It gains no speed, and none was measured: it keeps such a program from silently staying on MPICH.
-// It is off because only the user can set a variable before another launcher loads the program.
-// Turn it on under other launchers for programs built against MPICH. See
-// journal/bugs/rpath-runs-on-mpich.md.
+// `sluice run` sets the variable. Under another launcher only the user can.
 #include <dlfcn.h>
 #include <link.h>
+#include <unistd.h>
 
 #include <climits>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
+#include <initializer_list>
 
 #include "redirect/static_tls.h"
 
@@ -28,15 +28,36 @@ struct Library {
 Library libraries[] = {{"libmpich.so.12", "libmpi.so.12", {}},
                        {"libmpichfort.so.12", "libmpifort.so.12", {}}};
 
-const char* replacement_for(const char* path) {
+// Whether the file has this name, with or without further numbers of a version.
+bool is_version_of(const char* name, const char* path) {
   const char* const slash = std::strrchr(path, '/');
   const char* const file = slash ? slash + 1 : path;
+  const std::size_t length = std::strlen(name);
+  return std::strncmp(file, name, length) == 0 && (file[length] == '\0' || file[length] == '.');
+}
+
+const char* replacement_for(const char* path) {
+  // Python and Julia open PREFIX/lib/libmpi.so, which may be any MPI. Its target tells which.
+  char target[PATH_MAX];
+  const bool has_target = std::strstr(path, "/libmpi") && realpath(path, target);
   for (const Library& library : libraries) {
-    if (std::strcmp(file, library.name) == 0 || std::strcmp(file, library.usual_name) == 0) {
-      return library.own_path;
+    for (const char* name : {library.name, library.usual_name}) {
+      if (is_version_of(name, path) || (has_target && is_version_of(name, target))) {
+        return library.own_path;
+      }
     }
   }
   return path;
+}
+
+// That library is a whole MPI, on which the program would run without any of our promises.
+void refuse_standard_abi(const char* path) {
+  if (!is_version_of("libmpi_abi.so", path)) return;
+  dprintf(STDERR_FILENO,
+          "sluice: the program uses %s, and Sluice does not have MPI 5's standard ABI; "
+          "rebuild it with Sluice's mpicc, or for MPICH's ABI\n",
+          path);
+  _exit(EXIT_FAILURE);
 }
 
 // Null once the program is loaded, since its code may run from then on.
@@ -52,7 +73,7 @@ char** environment = nullptr;
 
 extern "C" {
 
-[[gnu::visibility("default")]] unsigned int la_version(unsigned int /*loaders*/) {
+[[gnu::visibility("default")]] unsigned int la_version(unsigned int loaders) {
   Dl_info self{};
   const char* const slash = dladdr(libraries, &self) ? std::strrchr(self.dli_fname, '/') : nullptr;
   const int folder = slash ? static_cast<int>(slash + 1 - self.dli_fname) : 0;
@@ -60,7 +81,7 @@ extern "C" {
     std::snprintf(library.own_path, sizeof library.own_path, "%.*s%s", folder,
                   slash ? self.dli_fname : "", library.name);
   }
-  return 1;  // the first version of the interface has all that we use
+  return loaders;  // every version has all that we use, and on ARM it accepts only its own
 }
 
 [[gnu::visibility("default")]] char* la_objsearch(const char* name, uintptr_t* /*cookie*/,
@@ -70,6 +91,7 @@ extern "C" {
 
 [[gnu::visibility("default")]] unsigned int la_objopen(link_map* object, Lmid_t space,
                                                        uintptr_t* /*cookie*/) {
+  refuse_standard_abi(object->l_name);
   if (arguments && space == LM_ID_BASE) {
     sluice::redirect::make_room_for(object->l_name, arguments, environment);
   }

@@ -16,6 +16,7 @@ struct LineRequest {
     kIntroduce,  // this is rank `rank`; always the first
     kDial,       // connect it to rank `rank`
     kRelease,    // it has closed `connection`
+    kWantLanes,  // in place of kIntroduce, on a second line: send LaneTickets here, now and later
   };
 
   Kind kind = Kind::kIntroduce;

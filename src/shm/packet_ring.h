@@ -4,7 +4,8 @@
 //
 // Any number of processes may write. A writer calls reserve(), fills the payload, calls commit(),
 // and then wakes the reader as commit() says. Packets are read in the order of their reservations,
-// so a writer that pauses before its commit holds up all later packets, but loses none.
+// so a writer that pauses before its commit holds up all later packets, but loses none. Only a
+// writer that moves other ranks' packets must not do that, so its reservation can be *voided*.
 //
 // One thread at a time may read. It calls has_packet(), front() and pop(). The payload belongs to
 // the ring, and is valid until that pop().
@@ -22,8 +23,8 @@
 #include <optional>
 
 #include "base/function_ref.h"
+#include "base/stray_stores.h"
 #include "protocol/common/packet.h"
-#include "shm/stray_stores.h"
 
 namespace sluice::shm {
 
@@ -43,7 +44,14 @@ class PacketRing {
   static constexpr std::uint32_t kCells = 1024;
   static constexpr std::uint32_t kDataBytes = 2 * kMiB;
 
+  // A payload up to this size lies in its cell.
+  using TinyPayload = std::array<std::byte, 16>;
+  // Of a packet in the stream.
+  using Place = std::uint32_t;
+
   struct Reservation {
+    Place place() const { return end.cells - 1; }
+
     Bytes payload;
     PacketRing* ring = nullptr;
     Cell* cell = nullptr;
@@ -60,6 +68,23 @@ class PacketRing {
     PacketHeader header;  // a copy, so that it cannot change after it has been checked
     ConstBytes payload;
     Position end;
+    bool is_void = false;  // it is only to be popped
+  };
+  // Names a reservation to any process.
+  struct Spot {
+    Position end{};
+    std::uint64_t payload_bytes = 0;
+
+    // Whether the two use the same memory, in whichever turn of the ring.
+    bool overlaps(const Spot& other) const {
+      const auto last = [](const Spot& spot) { return (spot.end.bytes - 1) % kDataBytes; };
+      const auto reaches = [&](const Spot& upper, const Spot& lower) {
+        return last(upper) - last(lower) < padded(upper.payload_bytes);
+      };
+      const bool both_have_bytes = std::min(payload_bytes, other.payload_bytes) > kInlineBytes;
+      return (end.cells - other.end.cells) % kCells == 0 ||
+             (both_have_bytes && (reaches(*this, other) || reaches(other, *this)));
+    }
   };
 
   void initialize() { set_counters({}); }
@@ -68,6 +93,11 @@ class PacketRing {
   // use. Past `filling_bytes`, or half of the cells, the packet counts as urgent.
   std::optional<Reservation> reserve(std::size_t payload_bytes, std::uint32_t filling_bytes,
                                      std::uint32_t usable_bytes = kDataBytes) {
+    return reserve(payload_bytes, filling_bytes, usable_bytes, [](Spot) {});
+  }
+  // `announce` is told of each spot just before the writer tries to take it.
+  std::optional<Reservation> reserve(std::size_t payload_bytes, std::uint32_t filling_bytes,
+                                     std::uint32_t usable_bytes, auto announce) {
     const std::uint32_t urgent_packets = urgent_packets_.load();
     Position tail = tail_.load(std::memory_order_relaxed);
     Position head = known_head_.load(std::memory_order_acquire);
@@ -83,7 +113,7 @@ class PacketRing {
         head_is_fresh = true;
       } else if (exceeds(end, head, kCells, usable_bytes)) {
         return std::nullopt;
-      } else if (tail_.compare_exchange(tail, end)) {
+      } else if (announce(Spot{end, payload_bytes}); tail_.compare_exchange(tail, end)) {
         Cell& cell = cells_[tail.cells % kCells];
         return Reservation{
             payload_of(cell, end, payload_bytes), this, &cell, end, is_filling, urgent_packets};
@@ -106,20 +136,53 @@ class PacketRing {
   // other's wake-up is still to come and will find this packet ready. It is enough to look at the
   // very next cell, because if that is unfinished too, its writer does all this in turn.
   static Wakeup commit(const Reservation& room, const PacketHeader& header) {
-    PacketRing& ring = *room.ring;
+    return commit(room, header,
+                  is_tiny(room.payload.size()) ? room.cell->tiny_payload : TinyPayload{});
+  }
+  // The reader polls the cell, and so takes its line away between any two stores that are not close
+  // together. A writer in a hurry therefore keeps a tiny payload to itself until now.
+  static bool is_tiny(std::size_t payload_bytes) { return payload_bytes <= kInlineBytes; }
+  static Wakeup commit(const Reservation& room, const PacketHeader& header,
+                       const TinyPayload& tiny) {
+    const std::uint64_t seal = seal_of(header, tiny, room.payload.size(), room.end);
     room.cell->header = header;
-    room.cell->seal.store(seal_of(header, *room.cell, room.payload.size(), room.end));
-    if (room.is_filling || header.urgency == Urgency::kUrgent) {
-      ring.note_urgent_packet();
-      return {Urgency::kUrgent, 1};
-    }
-    if (!ring.was_overtaken(room)) return {header.urgency, 1};
-    const bool by_urgent_packet = ring.urgent_packets_.load() != room.urgent_packets_before;
-    return {by_urgent_packet ? Urgency::kUrgent : Urgency::kNormal, kCells};
+    room.cell->tiny_payload = tiny;
+    room.cell->seal.store(seal);
+    return wakeup_for(room, header);
+  }
+
+  // For a reservation that another process may void. The writer first reads blank_seal(), and then
+  // makes sure that nobody has begun to void it. Of this and make_void(), only one succeeds.
+  static std::uint64_t blank_seal(const Reservation& room) { return room.cell->seal.load(); }
+  static std::optional<Wakeup> commit_unless_void(const Reservation& room,
+                                                  const PacketHeader& header, std::uint64_t blank) {
+    room.cell->header = header;
+    const std::uint64_t seal =
+        seal_of(header, room.cell->tiny_payload, room.payload.size(), room.end);
+    if (!room.cell->seal.compare_exchange_strong(blank, seal)) return std::nullopt;
+    return wakeup_for(room, header);
+  }
+  // Whether its cell has been reserved, and not yet been read.
+  bool is_pending(const Spot& spot) const {
+    const std::uint32_t head = head_.load().cells;
+    return spot.end.cells - 1 - head < tail_.load().cells - head;
+  }
+  // Lets the reader pass a reservation that has not been committed, after which the caller must
+  // wake it. Its writer may still store there, so no packet may use that memory until it is done.
+  bool make_void(const Spot& spot) {
+    std::atomic<std::uint64_t>& seal = cells_[(spot.end.cells - 1) % kCells].seal;
+    std::uint64_t blank = seal.load();
+    return ((blank ^ spot.end.cells) & kStampMask) != 0 && is_pending(spot) &&
+           seal.compare_exchange_strong(blank, void_seal_of(spot));
   }
 
   // For a writer whose committed packet has become urgent since, before it wakes the reader.
   void note_urgent_packet() { ++urgent_packets_; }
+  std::uint32_t urgent_packets() const { return urgent_packets_.load(); }  // it wraps
+  Place last_reserved() const { return tail_.load().cells - 1; }
+
+  // Anyone may ask. Long after a packet was read, the answer may be false again.
+  bool has_read(Place place) const { return place - head_.load().cells >= kCells; }
 
   // Anyone may ask. `has_writer` must say whether some writer is between reserve() and commit().
   bool is_damaged(FunctionRef<bool()> has_writer) const {
@@ -141,13 +204,19 @@ class PacketRing {
     const Position head = head_.load(std::memory_order_relaxed);
     Cell& cell = cells_[head.cells % kCells];
     const std::uint64_t seal = cell.seal.load(std::memory_order_relaxed);
-    const std::size_t bytes = static_cast<std::uint32_t>(seal) >> kStampBits;
+    const std::size_t bytes = (seal & (kVoidBit - 1)) >> kStampBits;
     const PacketHeader header = cell.header;
     const Position end = after(head, bytes);
-    if (bytes > kMaxPayload || seal != seal_of(header, cell, bytes, end)) [[unlikely]] {
-      return std::nullopt;
+    if (bytes > kMaxPayload || seal != seal_of(header, cell.tiny_payload, bytes, end))
+        [[unlikely]] {
+      if (bytes > kMaxPayload || seal != void_seal_of({end, bytes})) return std::nullopt;
+      return Packet{.end = end, .is_void = true};
     }
-    return Packet{header, payload_of(cell, end, bytes), end};
+    // These lines then come from the writer's core while the header is being matched.
+    const Bytes payload = payload_of(cell, end, bytes);
+    for (std::size_t at = 0; at < std::min(bytes, kKiB); at += kCacheLine)
+      __builtin_prefetch(&payload[at]);
+    return Packet{header, payload, end};
   }
   void pop(const Packet& front) { head_.store(front.end, std::memory_order_release); }
   // If the ring is empty, has the next payload start at its beginning. A rank that keeps up then
@@ -161,8 +230,10 @@ class PacketRing {
   // pop() is only a release store. The reader calls this before it looks for writers that wait for
   // room, so that either it sees such a writer or that writer sees the room.
   void publish_pops() { head_.store(head_.load(std::memory_order_relaxed)); }
-  bool is_half_empty() const {
-    return !exceeds(tail_.load(), head_.load(), kCells / 2, kDataBytes / 2);
+  bool is_half_empty() const { return !holds_more_than(kDataBytes / 2); }
+  // Or more than half of its cells. Anyone may ask, for a hint.
+  bool holds_more_than(std::uint32_t bytes) const {
+    return exceeds(tail_.load(), head_.load(), kCells / 2, bytes);
   }
 
   // Empties the ring. Tests start the counters near their wrap-around.
@@ -172,32 +243,39 @@ class PacketRing {
   }
 
  private:
-  static constexpr std::size_t kInlineBytes = 16;
+  static constexpr std::size_t kInlineBytes = sizeof(TinyPayload);
   // Any sooner, and a writer finds the lines still in the reader's cache, which is slower.
   static constexpr std::uint32_t kRewindAfter = 512 * kKiB;
 
-  static constexpr int kStampBits = 15;
+  static constexpr int kStampBits = 14;
   static constexpr std::uint32_t kStampMask = (1U << kStampBits) - 1;
-  static_assert(kCells < kStampMask && kMaxPayload < std::uint64_t{1} << (32 - kStampBits));
+  // A void cell holds an old header, or zeroes, whose checksum may happen to be the void seal's.
+  static constexpr std::uint64_t kVoidBit = std::uint64_t{1} << 31;
+  static_assert(kCells < kStampMask && kMaxPayload < kVoidBit >> kStampBits);
 
   struct alignas(kCacheLine) Cell {
     // The writer that has reserved the cell stores this last, which publishes the header and the
     // payload. From the lowest bit it holds a stamp, which is one more than the cell's position in
-    // the stream; the payload's length; and 32 bits of checksum.
+    // the stream; the payload's length; kVoidBit; and 32 bits of checksum.
     std::atomic<std::uint64_t> seal;
     PacketHeader header;
-    std::array<std::byte, kInlineBytes> tiny_payload;
+    TinyPayload tiny_payload;
   };
   static_assert(sizeof(Cell) == kCacheLine);
 
   // The checksum covers the position too, so a reader notices if it and the writer disagree.
-  static std::uint64_t seal_of(const PacketHeader& header, const Cell& cell,
+  static std::uint64_t seal_of(const PacketHeader& header, const TinyPayload& tiny,
                                std::size_t payload_bytes, Position end) {
     std::array<std::uint64_t, 8> words;
     words[0] = std::bit_cast<std::uint64_t>(end) ^ std::uint64_t{payload_bytes} << 12;
     std::memcpy(&words[1], &header, sizeof header);
-    std::memcpy(&words[6], cell.tiny_payload.data(), kInlineBytes);
+    std::memcpy(&words[6], tiny.data(), kInlineBytes);
     return checksum(words) >> 32 << 32 | payload_bytes << kStampBits | (end.cells & kStampMask);
+  }
+  static std::uint64_t void_seal_of(const Spot& spot) {
+    const std::array words{std::bit_cast<std::uint64_t>(spot.end), spot.payload_bytes};
+    return checksum(words) >> 32 << 32 | kVoidBit | spot.payload_bytes << kStampBits |
+           (spot.end.cells & kStampMask);
   }
   bool is_written(std::uint32_t position) const {
     return ((cells_[position % kCells].seal.load() ^ (position + 1)) & kStampMask) == 0;
@@ -208,6 +286,16 @@ class PacketRing {
     head_.store(origin);
   }
 
+  static Wakeup wakeup_for(const Reservation& room, const PacketHeader& header) {
+    PacketRing& ring = *room.ring;
+    if (room.is_filling || header.urgency == Urgency::kUrgent) {
+      ring.note_urgent_packet();
+      return {Urgency::kUrgent, 1};
+    }
+    if (!ring.was_overtaken(room)) return {header.urgency, 1};
+    const bool by_urgent_packet = ring.urgent_packets_.load() != room.urgent_packets_before;
+    return {by_urgent_packet ? Urgency::kUrgent : Urgency::kNormal, kCells};
+  }
   bool was_overtaken(const Reservation& room) const {
     return tail_.load().cells != room.end.cells && is_written(room.end.cells);
   }

@@ -8,7 +8,7 @@
 
 #include <optional>
 
-#include "shm/stray_stores.h"
+#include "base/stray_stores.h"
 
 namespace sluice::shm {
 
@@ -16,12 +16,13 @@ template <class Value>
 class Published {
  public:
   void store(const Value& value) {
+    constexpr std::memory_order kRelease = std::memory_order_release;
     const std::uint64_t next = version_.load() + 1;
     const auto words = std::bit_cast<Words>(value);
     Copy& copy = copies_[next % 2];
-    for (std::size_t i = 0; i < kWords; ++i) copy.words[i].store(words[i]);
-    copy.check.store(checksum(words) + next);
-    version_.store(next);
+    for (std::size_t i = 0; i < kWords; ++i) copy.words[i].store(words[i], kRelease);
+    copy.check.store(checksum(words) + next, kRelease);
+    version_.store(next, kRelease);
   }
 
   // Returns nothing before the first store, and after a stray store until the next proper one.

@@ -15,21 +15,25 @@ constexpr std::string_view kFailureWord = "the job's state";
 struct Offsets {
   explicit Offsets(const MachineFacts& facts) {
     const auto ranks = static_cast<std::size_t>(facts.job.shape.ranks_on(facts.node));
-    addresses = recoveries + ranks * sizeof(std::uint32_t);
-    machine = os::whole_pages(addresses + facts.job.shape.nodes * sizeof(os::SocketAddress));
+    delivered = recoveries + ranks * sizeof(std::uint32_t);
+    sources = facts.lanes.slots > 0 ? facts.job.shape.ranks : 0;
+    machine = os::whole_pages(delivered + sources * sizeof(std::uint32_t));
     boards = machine + sizeof(MachineBoard);
     waiter_words = ranks / 64 + 1;
     waiters = boards + ranks * sizeof(RankBoard);
-    rings = os::whole_pages(waiters + ranks * waiter_words * sizeof(std::uint64_t));
+    lanes = os::whole_pages(waiters + ranks * waiter_words * sizeof(std::uint64_t));
+    rings = os::whole_pages(lanes + LaneMemory::bytes_for(facts.lanes));
     end = rings + 2 * ranks * sizeof(PacketRing);
   }
 
   std::size_t recoveries = sizeof(AgentBoard);
-  std::size_t addresses;
+  std::size_t delivered;
+  std::size_t sources;
   std::size_t machine;
   std::size_t boards;
   std::size_t waiter_words;
   std::size_t waiters;
+  std::size_t lanes;
   std::size_t rings;
   std::size_t end;
 };
@@ -82,8 +86,9 @@ Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {
   // A pool overflows only when its inbox is read, so a small pool's inbox is read sooner.
   filling_bytes_ = std::min<std::uint64_t>(PacketRing::kDataBytes / 4, facts().job.pool_bytes / 16);
   recoveries_ = reinterpret_cast<std::atomic<std::uint32_t>*>(start + offsets.recoveries);
-  addresses_ = std::span(reinterpret_cast<os::SocketAddress*>(start + offsets.addresses),
-                         facts().job.shape.nodes);
+  delivered_by_agent_ = {reinterpret_cast<std::atomic<std::uint32_t>*>(start + offsets.delivered),
+                         offsets.sources};
+  lane_board_ = reinterpret_cast<LaneBoard*>(start + offsets.lanes);
   machine_ = reinterpret_cast<MachineBoard*>(start + offsets.machine);
   boards_ = reinterpret_cast<RankBoard*>(start + offsets.boards);
   waiters_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + offsets.waiters);
@@ -103,9 +108,10 @@ bool Segment::is_damaged(const PacketRing& ring) const {
   });
 }
 
-std::optional<PacketRing::Reservation> Segment::reserve_in_inbox(std::int32_t index,
-                                                                 std::int32_t writer,
-                                                                 std::size_t payload_bytes) const {
+std::optional<PacketRing::Reservation> Segment::reserve(std::int32_t index,
+                                                        std::optional<std::int32_t> writer,
+                                                        std::size_t payload_bytes,
+                                                        auto announce) const {
   // What lies in the inbox when the pool overflows will be sent again, and its credit has already
   // been lent to more of the same.
   constexpr std::uint32_t kNearOverflowBytes = 256 * kKiB;
@@ -114,16 +120,65 @@ std::optional<PacketRing::Reservation> Segment::reserve_in_inbox(std::int32_t in
   const std::uint32_t usable_bytes = owner.nears_overflow.load(std::memory_order_relaxed)
                                          ? kNearOverflowBytes
                                          : PacketRing::kDataBytes;
-  auto room = inbox(index).reserve(payload_bytes, filling_bytes_, usable_bytes);
+  const auto try_to_reserve = [&] {
+    const std::uint32_t filling_bytes = writers_hold_back(index) ? usable_bytes : filling_bytes_;
+    while (true) {
+      auto room = inbox(index).reserve(payload_bytes, filling_bytes, usable_bytes, announce);
+      if (!room || agent().quarantined.load() == 0) [[likely]]
+        return room;
+      const InboxSpot place{index, {room->end, payload_bytes}};
+      if (!is_quarantined(place)) return room;
+      make_void(place);
+    }
+  };
+  auto room = try_to_reserve();
   if (!room) [[unlikely]] {
-    inbox_waiters(index)[writer / 64].fetch_or(std::uint64_t{1} << (writer % 64));
+    if (writer) inbox_waiters(index)[*writer / 64].fetch_or(std::uint64_t{1} << (*writer % 64));
     owner.inbox_has_waiters.store(true);
-    room = inbox(index).reserve(payload_bytes, filling_bytes_, usable_bytes);
-    if (!room) owner.demand_attention();
+    room = try_to_reserve();
+    if (!room && !writers_hold_back(index)) owner.demand_attention();
   }
   // The owner wakes a few waiters each time that it reads, so it has to be kept reading.
   if (room && owner.inbox_has_waiters.load(std::memory_order_relaxed)) room->is_filling = true;
+  if (room && room->is_filling && writers_hold_back(index)) room->is_filling = false;
   return room;
+}
+
+std::optional<PacketRing::Reservation> Segment::reserve_in_inbox(std::int32_t index,
+                                                                 std::int32_t writer,
+                                                                 std::size_t payload_bytes) const {
+  return reserve(index, writer, payload_bytes, [](PacketRing::Spot) {});
+}
+
+std::optional<PacketRing::Reservation> Segment::reserve_for_lane(std::int32_t index, int slot,
+                                                                 std::size_t payload_bytes) const {
+  return reserve(index, std::nullopt, payload_bytes, [&](PacketRing::Spot spot) {
+    machine().lane_spots[slot].store({index, spot});
+  });
+}
+
+bool Segment::make_void(const InboxSpot& place) const {
+  const auto index = static_cast<std::int32_t>(place.index);
+  if (!inbox(index).make_void(place.spot)) return false;
+  inbox(index).note_urgent_packet();
+  board(index).demand_attention();
+  return true;
+}
+
+bool Segment::is_quarantined(const InboxSpot& place) const {
+  for (std::uint64_t slots = agent().quarantined.load(); slots != 0; slots &= slots - 1) {
+    const std::optional<InboxSpot> voided = agent().voided[std::countr_zero(slots)].load();
+    if (voided && voided->index == place.index && voided->spot.overlaps(place.spot)) return true;
+  }
+  return false;
+}
+
+PoolPressure Segment::highest_pool_pressure() const {
+  PoolPressure highest = PoolPressure::kLow;
+  for (std::int32_t index = 0; index < rank_count_; ++index) {
+    highest = std::max(highest, board(index).pool_pressure.load(std::memory_order_relaxed));
+  }
+  return std::min(highest, PoolPressure::kCritical);
 }
 
 void Segment::declare_failure(std::int32_t writer, std::string_view cause) const {

@@ -37,6 +37,8 @@
 #include "protocol/common/pool_pressure.h"
 #include "protocol/common/rank_counters.h"
 #include "protocol/common/rank_status.h"
+#include "protocol/lane/lane_memory.h"
+#include "protocol/lane/lane_wire.h"
 #include "shm/packet_ring.h"
 #include "shm/published.h"
 
@@ -49,6 +51,11 @@ inline constexpr const char* kAgentBellVariable = "SLUICE_AGENT_BELL_FD";
 // Lists the rank's processors, if `sluice run` chose them by default. See rank/loose_binding.h.
 inline constexpr const char* kLooseBindingVariable = "SLUICE_LOOSELY_BOUND_TO";
 
+// Others poll such a word, so it is written only when it changes.
+inline void show_core(std::atomic<std::int32_t>& word, std::int32_t value) {
+  if (word.load(std::memory_order_relaxed) != value) word.store(value, std::memory_order_relaxed);
+}
+
 // Who has a core of their own, and so may spin while they wait.
 enum class CoreSupply : std::uint8_t {
   kForAll,
@@ -58,12 +65,6 @@ enum class CoreSupply : std::uint8_t {
 
 using SocketName = std::array<char, 48>;  // ends in a zero
 
-struct ShortcutFacts {
-  bool are_allowed = false;
-  os::SocketAddress interface;  // where the agent listens, with port 0
-  link::Key key{};
-};
-
 // The agent writes these once, before any rank starts, so they need no further ordering.
 struct MachineFacts {
   JobSettings job;
@@ -72,7 +73,8 @@ struct MachineFacts {
   std::uint64_t agent_birth = 0;  // its os::birth_of_this_process()
   CoreSupply cores = CoreSupply::kForAll;
   os::CpuSet bound_to;  // the processors of all the ranks, if `sluice run` has bound them
-  ShortcutFacts shortcuts;
+  LaneLimits lanes;
+  os::SocketAddress another_agent;  // where it listens, if the job has one
   link::Key rdma_key{};
   Duration grace{};                  // a rank that has lost its agent ends itself after this
   bool agent_is_supervised = false;  // if not, a rank tells the user that the agent has failed
@@ -95,12 +97,17 @@ struct TimedStatus {
   RankStatus status;
 };
 
+struct InboxSpot {
+  std::int64_t index = 0;
+  PacketRing::Spot spot;
+};
+
 // Only the agent writes these words. Ranks map them read-only.
 struct AgentBoard {
   std::uint64_t layout_version;  // written once, like the facts
   MachineFacts facts;
 
-  // The next four are read often and seldom written, so they have a line of their own.
+  // The next six are read often and seldom written, so they have a line of their own.
   //
   // The number of stops and resumes so far, which is odd during a recovery. It is the agent's side
   // of the handshakes with RankBoard::awaits_resume and RankBoard::busy_connection.
@@ -110,9 +117,14 @@ struct AgentBoard {
   std::atomic<bool> finalized;
   // The job has had SIGTERM, SIGUSR1 or SIGUSR2. It is set once; see rank/lost_filter.h.
   std::atomic<bool> was_signalled;
+  // The slots of lanes whose reservation in an inbox the agent has voided, while its writer may
+  // still store there. The agent names the spot here and in `voided` before it does so.
+  SharedSet quarantined;
+  std::atomic<bool> watches_inboxes;  // see agent/inbox_watch.h
 
   // Stored in every turn of the agent, for the ranks' watchdogs. Relaxed: it orders nothing.
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
+  alignas(2 * kCacheLine) std::array<Published<InboxSpot>, kMostLanes> voided;
 
   bool is_stopped() const { return recovery_phase.load() % 2 == 1; }
 };
@@ -134,6 +146,9 @@ struct MachineBoard {
   // A rank sets this after changing its `phase`, `rejected_at` or `closed`, and after making room
   // in an inbox for which the agent waits. The agent clears it before it reads the boards.
   Flag has_news;
+  Flag wants_inbox_watch;  // a hint, which a rank sets before `has_news`
+  // A hint from the agent: the processor on which it last ran, plus 1.
+  std::atomic<std::int32_t> agent_runs_on;
   // Hints: the fatal MPI errors that some rank has undertaken to print, and those that it has
   // printed. A stray store can only get an error printed again.
   SeenTexts<7> errors_claimed;
@@ -141,6 +156,10 @@ struct MachineBoard {
   // A rank sets this when it has printed to a dead filter. The agent reads it at the end, if
   // `was_signalled` is set or the rank is another launcher's.
   Flag has_lost_a_filter;
+
+  // By slot: the last spot that the lane's pump has tried to reserve. It has the lane's `reading`.
+  struct alignas(2 * kCacheLine) LaneSpot : Published<InboxSpot> {};
+  std::array<LaneSpot, kMostLanes> lane_spots;
 
   bool has_failed() const { return failed_by.load() != 0; }
   // True for the one process that is to tell the user of the failure.
@@ -176,7 +195,10 @@ struct RankBoard {
   // pool is nearly full and the program is computing, writers use only a part of the inbox.
   std::atomic<PoolPressure> pool_pressure;
   Flag nears_overflow;
-  // A nonblocking collective is pending, so any message may be needed while the program computes.
+  // The program is not receiving, so writers should not hold back for it; see writers_hold_back().
+  // The agent sets this hint, and the rank clears it in its next call.
+  Flag is_away;
+  // The progress thread has taken over a nonblocking collective, so any message must wake it.
   // A handshake: the rank sets it and then reads its inbox, and a writer commits and then reads it.
   Flag has_tasks;
   // The rank writes these three once, in MPI_Init, before it advances its `phase`. The cookie is a
@@ -196,11 +218,15 @@ struct RankBoard {
   // Segment::number_of(). The rank stores it, with release order, before the reservation and after
   // the commit. It lets the audit tell a slow writer from a damaged ring.
   std::atomic<std::uint32_t> writes_to;
+  std::atomic<LaneVisit> lane_visit;             // the rank stores it; see SharedLane::life
+  std::atomic<std::uint32_t> messages_received;  // a relaxed hint, which wraps
 
-  // ---- Two hints that a waiting thread of the rank writes. Both are relaxed, and order nothing.
+  // ---- Hints that a waiting thread of the rank writes. They are relaxed, and order nothing.
 
-  // One more than the index of a rank into whose inbox this one would copy a large message, or 0.
+  // One more than the index of a rank into whose inbox this one would copy a message of any
+  // length, or 0; and whether it expects to be in a call when one of its large sends is matched.
   alignas(2 * kCacheLine) std::atomic<std::int32_t> copies_for;
+  Flag is_at_hand;
   // One more than the processor on which this rank waits, and which the agent may borrow; or 0.
   alignas(2 * kCacheLine) std::atomic<std::int32_t> waits_on;
 
@@ -211,6 +237,7 @@ struct RankBoard {
   alignas(2 * kCacheLine) Flag needs_attention;
   // The progress thread arms this, and anyone rings it: a handshake with `needs_attention`.
   os::Doorbell progress_bell;
+  Flag has_news_of_lanes;  // the agent sets it before `needs_attention`, and the rank clears it
 
   // ---- For the agent.
 
@@ -219,6 +246,7 @@ struct RankBoard {
   // outbox again; the agent pops, and once the outbox is half empty does the same.
   alignas(2 * kCacheLine) Flag awaits_resume;
   Flag awaits_outbox_room;
+  Flag awaits_lane_room;  // likewise; see LaneWire::wake_senders()
   // The connection to another rank that this one is writing to, or 0. The rank stores it and then
   // reads `recovery_phase`, and the agent does the reverse. So either the rank does not write
   // during a stop, or the drain waits for that write.
@@ -239,9 +267,6 @@ struct RankBoard {
   Text abort_reason;
   // The watchdog writes this when it has lost the agent. MachineBoard::failed_by publishes it.
   Text cause;
-  // The inodes of its standard output and error, if they had no reader as it left after a signal.
-  // The agent reads them at the end. They are aligned so that they lie in one page.
-  alignas(16) std::array<std::atomic<std::uint64_t>, 2> unread_pipes;
 
   // A writer calls this after committing packets to the inbox, with what PacketRing::commit()
   // returned. It wakes only the threads that those packets concern.
@@ -285,9 +310,9 @@ class Segment {
   // How many of the recoveries that a rank has asked for are over. Only the agent writes it, and
   // then calls demand_attention().
   std::atomic<std::uint32_t>& recoveries_of(std::int32_t index) const { return recoveries_[index]; }
-  // Where each machine's agent listens, as seen from here. The agent writes them before any rank
-  // starts.
-  std::span<os::SocketAddress> addresses() const { return addresses_; }
+  // By source; see LaneWire::delivered_by_agent(). Only the agent writes them. Empty without lanes.
+  std::span<std::atomic<std::uint32_t>> delivered_by_agent() const { return delivered_by_agent_; }
+  LaneMemory lanes() const { return {facts().lanes, reinterpret_cast<std::byte*>(lane_board_)}; }
   MachineBoard& machine() const { return *machine_; }
   RankBoard& board(std::int32_t index) const { return boards_[index]; }
   PacketRing& inbox(std::int32_t index) const { return rings_[2 * std::size_t(index)]; }
@@ -309,6 +334,18 @@ class Segment {
   // `writer` to be woken when there may be some.
   std::optional<PacketRing::Reservation> reserve_in_inbox(std::int32_t index, std::int32_t writer,
                                                           std::size_t payload_bytes) const;
+  // The same for a packet from the lane in that slot. It arranges for the lanes to be retried.
+  std::optional<PacketRing::Reservation> reserve_for_lane(std::int32_t index, int slot,
+                                                          std::size_t payload_bytes) const;
+  bool make_void(const InboxSpot& place) const;  // and wakes the reader
+  // Whether a filling inbox is left to its program; see agent/inbox_watch.h.
+  bool writers_hold_back(std::int32_t index) const {
+    return agent().watches_inboxes.load() && !board(index).is_away.load();
+  }
+  bool is_inbox_filling(std::int32_t index) const {
+    return board(index).inbox_has_waiters.load() || inbox(index).holds_more_than(filling_bytes_);
+  }
+  PoolPressure highest_pool_pressure() const;
 
   // Fails every rank's calls. The first cause stands. One thread of each process may call it.
   void declare_failure(std::int32_t writer, std::string_view cause) const;
@@ -317,6 +354,10 @@ class Segment {
   void wake_all_ranks() const;
 
  private:
+  std::optional<PacketRing::Reservation> reserve(std::int32_t index,
+                                                 std::optional<std::int32_t> writer,
+                                                 std::size_t payload_bytes, auto announce) const;
+  bool is_quarantined(const InboxSpot& place) const;
   Text& cause_from(std::int32_t writer) const {
     return writer == agent_index() ? machine().cause : board(writer).cause;
   }
@@ -326,7 +367,8 @@ class Segment {
   RankId first_rank_ = 0;
   std::uint32_t filling_bytes_ = 0;
   std::atomic<std::uint32_t>* recoveries_ = nullptr;
-  std::span<os::SocketAddress> addresses_;
+  std::span<std::atomic<std::uint32_t>> delivered_by_agent_;
+  LaneBoard* lane_board_ = nullptr;
   MachineBoard* machine_ = nullptr;
   RankBoard* boards_ = nullptr;
   std::atomic<std::uint64_t>* waiters_ = nullptr;

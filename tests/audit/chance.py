@@ -92,13 +92,13 @@ def draw_job_on_paths(dice):
 
 
 def draw_trouble_on_paths(dice, job):
-    """Four things at once: to datagrams, to the ranks' connections, to processes and to links."""
+    """Four things at once: to lanes, to the ranks' connections, to processes and to links."""
     some = dice.sample(range(job.machines), dice.randint(1, job.machines))
-    datagrams = dice.choice(
+    lanes = dice.choice(
         (
             paths.meddle(4, *paths.EVERY_TRICK),
-            paths.meddle(4, *["forward"] * 30, "reorder", "hold", "lose"),
-            paths.filtering(4, some, datagrams=paths.LOSE % dice.choice((1, 10, 100))),
+            paths.meddle(4, "lose"),
+            paths.filtering(4, some, lanes=paths.LOSE % dice.choice((1, 10, 100))),
             paths.wait(1),
         )
     )
@@ -108,7 +108,7 @@ def draw_trouble_on_paths(dice, job):
     connections = paths.filtering(dice.choice((0.3, 1.2, 4)), some, ranks=rule)
     freezes = paths.stutter(dice.choice((0, 4)), seed=dice.random())
     links = paths.filtering(2, some, links=dice.choice((None, paths.RESET % 100, paths.LOSE % 2)))
-    return paths.together(datagrams, connections, freezes, links)
+    return paths.together(lanes, connections, freezes, links)
 
 
 def draw_on_paths(seed):

@@ -66,13 +66,14 @@ class Machine:
     ):
         self.prepare(folder, job, number, stranger)
         place = ["--nodes", job.machines, "--node-id", number, "--join", join]
-        place += ["--job-name", self.folder.parent.name]  # each command names its machine's folder
+        place += ["--job-name", self.folder.parent.name]
+        build = Path(build).resolve()
         command = [
             *prefix,
             *confinement(job, number),
             *(("prlimit", f"--nofile={job.descriptors}") if job.descriptors else ()),
             *(self.own_boot_id() if job.cores and join else ()),
-            Path(build) / "bin/sluice",
+            build / "bin/sluice",
             "run",
             "-n",
             job.ranks,
@@ -84,11 +85,12 @@ class Machine:
             "--report",
             self.folder / "report.json",
             *job.options,
-            *self.program(Path(build), job),
+            *self.program(build, job),
         ]
         with open(self.folder / "output", "w") as output:
             self.launcher = subprocess.Popen(
                 list(map(str, command)),
+                cwd=self.folder,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
@@ -97,7 +99,7 @@ class Machine:
             )
 
     def program(self, build, job):
-        return (build / "tests/audit_client", self.folder, job.program, job.seconds, job.quirk)
+        return (build / "tests/audit_client", ".", job.program, job.seconds, job.quirk)
 
     def own_boot_id(self):
         """Machines with the same one take themselves for one host, whose cores they must share."""
@@ -106,7 +108,7 @@ class Machine:
         return ("unshare", "-m", "sh", "-c", script, self.folder / "boot_id")
 
     def prepare(self, folder, job, number, stranger=False):
-        self.folder, self.number, self.faults = Path(folder), number, []
+        self.folder, self.number, self.faults = Path(folder).absolute(), number, []
         self.folder.mkdir(parents=True)
         self.write(
             "launch", id=number, job=dataclasses.asdict(job), stranger=stranger, began=time.time()

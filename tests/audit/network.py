@@ -28,13 +28,16 @@ table ip resets {
 
 
 # A connection between two ranks uses the links' port, and is known by the start of its greeting.
-# Packets that belong to one pass through the chain `ranks`, and all other TCP through `links`.
+# Packets that belong to one pass through the chain `ranks`, those of a lane through `lanes`, and all
+# other TCP through `links`.
 # The connections of libfabric's providers use other ports. They too are between ranks, so they pass
 # through `ranks`, and before that through `provider`.
 PATHS = """
 table ip paths {
   set dialers { type ipv4_addr . inet_service . ipv4_addr; flags dynamic; size 65535; }
+  set lane_dialers { type ipv4_addr . inet_service . ipv4_addr; flags dynamic; size 65535; }
   chain ranks {}
+  chain lanes {}
   chain provider {}
   chain links {}
   chain datagrams {}
@@ -42,6 +45,8 @@ table ip paths {
   chain learn {
     tcp flags syn delete @dialers { ip saddr . tcp sport . ip daddr }
     tcp dport 7001 @th,256,64 0x736c756963655231 add @dialers { ip saddr . tcp sport . ip daddr }
+    tcp flags syn delete @lane_dialers { ip saddr . tcp sport . ip daddr }
+    tcp dport 7001 @th,256,64 0x736c756963654e31 add @lane_dialers { ip saddr . tcp sport . ip daddr }
   }
   chain leaving {
     type filter hook output priority 0;
@@ -54,6 +59,8 @@ table ip paths {
     jump learn
     ip saddr . tcp sport . ip daddr @dialers goto ranks
     ip daddr . tcp dport . ip saddr @dialers goto ranks
+    ip saddr . tcp sport . ip daddr @lane_dialers goto lanes
+    ip daddr . tcp dport . ip saddr @lane_dialers goto lanes
     tcp sport != 7000-7001 tcp dport != 7000-7001 jump provider
     tcp sport != 7000-7001 tcp dport != 7000-7001 goto ranks
     ip protocol tcp goto links
@@ -120,6 +127,12 @@ class Network:
         )
         for number in machines or range(len(self.hosts) - 1):
             self.hosts[number].nft(script)
+
+    def counted_on_lanes(self, machine):
+        """The packets that have met a `counter` in that machine's rule for lanes."""
+        command = [*self.hosts[machine].prefix, "nft", "list chain ip paths lanes"]
+        words = subprocess.check_output(command, text=True).split()
+        return sum(int(count) for word, count in zip(words, words[1:]) if word == "packets")
 
     @staticmethod
     def address(number):

@@ -1,15 +1,14 @@
-"""Scenarios for one-way shortcuts into a collector, for messages that a connection takes over from
+"""Scenarios for lanes into a collector, for messages that a connection takes over from
 chunks, for the allreduce that several ranks of a machine share, and for the rarer collectives."""
 
 import dataclasses
-import re
 import signal
-import subprocess
 import time
 
 import scripts
 from machine import KIB, send_signal
 from paths import (
+    ABSENT,
     BOTH_PATHS,
     CORRUPT,
     EVERY_TRICK,
@@ -29,36 +28,35 @@ from paths import (
 from scripts import LONG, SHORT, cut, kill, pause, reset
 
 FEEDING = chatter(program="feeding", mtu=9000)
-# Once it replies, the collector has more partners than places for shortcuts.
 MANY_FEEDERS = chatter(program="feeding", mtu=9000, ranks=20, machines=10)
+CROWDED = chatter(program="feeding", ranks=20, machines=10)
+OVERFLOWING = dataclasses.replace(CROWDED, pool=100 * KIB)
 HANDOVER = chatter(program="handover", overflows=False)
 LONG_MESSAGE = 3_000_017
 ASSEMBLY = chatter(program="assembly", ranks=12, cores=3)
 THREE_MACHINES = chatter(program="assembly", ranks=9, machines=3, cores=3, mtu=9000)
 UNEVEN = chatter(program="assembly", ranks=10, cores=3, pool=16 * KIB, send_limit=16 * KIB)
 
-# In `feeding`, only a result for the collector makes so long a datagram.
-LONG_DATAGRAMS = """
-table ip results {
-  chain arriving {
-    type filter hook input priority -1;
-    ip protocol udp ip length > 4096 counter
-  }
-}
-"""
-
 
 def is_fed(stage):
-    """Waits until the collector's machine has got another 100 results as datagrams."""
-    host = stage.network.hosts[stage.job.machines - 1]
+    """Waits until lanes have brought the collector's machine another 100 long segments."""
+    last = stage.job.machines - 1
+    stage.network.filter_paths({"lanes": "ip length > 1400 counter"}, [last])
+    stage.wait_until(
+        lambda: stage.network.counted_on_lanes(last) >= 100, "no results came on lanes"
+    )
+    stage.network.filter_paths({"lanes": None}, [last])
 
-    def counted():
-        listing = subprocess.check_output([*host.prefix, "nft", "list table ip results"], text=True)
-        return int(re.search(r"packets (\d+)", listing)[1])
 
-    host.nft(LONG_DATAGRAMS)
-    stage.wait_until(lambda: counted() >= 100, "no results came to the collector as datagrams")
-    host.nft("delete table ip results")
+def with_clock_at(offset, scenario):
+    """Only the ranks enter the time namespace. The shell hides their stops from `unshare`."""
+    wrapper = ("unshare", "--time", f"--monotonic={offset}", "--fork", "sh", "-c", '"$@"; exit', "")
+
+    def script(stage):
+        stage.job = dataclasses.replace(stage.job, options=(*stage.job.options, *wrapper))
+        scenario.script(stage)
+
+    return dataclasses.replace(scenario, script=script)
 
 
 def reply_soon(stage):
@@ -67,7 +65,7 @@ def reply_soon(stage):
 
 
 def feeding(*actions, job=FEEDING):
-    return on_paths(is_fed, *actions, job=job, figures=("datagrams",))
+    return on_paths(is_fed, *actions, job=job, figures=("lanes",))
 
 
 def signal_collector(number):
@@ -106,19 +104,34 @@ def assembling(*actions, job=ASSEMBLY):
 NEWER_PATHS = {
     "feeding": feeding(wait(2), is_fed),
     "feeding-meddled": feeding(meddle(6, *EVERY_TRICK), is_fed),
-    "feeding-lossy": feeding(filtering(8, datagrams=LOSE % 3), is_fed),
-    "feeding-unacknowledged": feeding(filtering(4, [0, 1, 2], datagrams="drop"), is_fed),
+    "feeding-lossy": feeding(filtering(8, lanes=LOSE % 3), is_fed),
+    "feeding-unacknowledged": feeding(filtering(4, [0, 1, 2], lanes="drop"), is_fed),
     "feeding-stutter": feeding(together(stutter(8), reset(8, one_in=1000)), is_fed),
     "feeding-turns-mutual": feeding(
         together(meddle(5, *EVERY_TRICK), reply_soon), goes_on, job=MANY_FEEDERS
     ),
-    "feeding-loses-places": feeding(together(stutter(5), reply_soon), goes_on, job=MANY_FEEDERS),
+    "feeding-turns-mutual-in-a-stutter": feeding(together(stutter(5), reply_soon), goes_on, job=MANY_FEEDERS),
     "feeding-short-pause-agent": feeding(pause(3, "agent", SHORT), is_fed),
     "feeding-short-cut": feeding(cut([3], seconds=SHORT, both_ways=False), is_fed),
     "feeding-kill-collector": feeding(signal_collector(signal.SIGKILL)),
     "feeding-stop-collector": feeding(signal_collector(signal.SIGSTOP)),
     "feeding-kill-machine": feeding(kill(1, "machine"), scripts.restart(1)),
     "feeding-links-cut-alone": feeding(cut_links_alone),
+    "feeding-crowded-meddled": feeding(meddle(6, *EVERY_TRICK), goes_on, is_fed, job=OVERFLOWING),
+    "feeding-crowded-stutter": feeding(
+        together(stutter(8), reset(8, one_in=1000), reply_soon), goes_on, is_fed, job=OVERFLOWING
+    ),
+    "feeding-crowded-pause": feeding(pause(9, "machine", SHORT), goes_on, is_fed, job=OVERFLOWING),
+    "feeding-crowded-short-cut": feeding(
+        cut([9], seconds=SHORT, both_ways=False), goes_on, is_fed, job=CROWDED
+    ),
+    "feeding-crowded-kill-collector": feeding(signal_collector(signal.SIGKILL), job=OVERFLOWING),
+    "feeding-crowded-kill-machine": feeding(kill(1, "machine"), scripts.restart(1), job=CROWDED),
+    "feeding-crowded-long-cut": feeding(cut([2, 9], seconds=LONG), job=CROWDED),
+    "lanes-clock-ahead": with_clock_at(
+        100_000, on_paths(meddle(10, *EVERY_TRICK), goes_on, job=ABSENT)
+    ),
+    "lanes-clock-behind": with_clock_at(-30, on_paths(meddle(10, *EVERY_TRICK), goes_on, job=ABSENT)),
     "handover": on_paths(job=HANDOVER, figures=("rank to rank",), proof=split_messages),
     "handover-reset": handing_over(reset(4), goes_on),
     "handover-stutter": handing_over(stutter(8), goes_on, options=STRICT),

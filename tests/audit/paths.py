@@ -1,4 +1,4 @@
-"""Scenarios for the paths that pass the agents by, which are datagrams and connections from rank
+"""Scenarios for the paths that pass the agents by, which are lanes and connections from rank
 to rank, and for what a job does about frozen machines. Most have exactly one core for each rank."""
 
 import collections
@@ -22,8 +22,18 @@ from verdict import TOLD_WITHIN_SECONDS, option
 
 MIB = 1024 * KIB
 CHATTER = Job(ranks=8, cores=2, program="chatter", seconds=120)
-BOTH_PATHS = ("datagrams", "rank to rank")
-EVERY_TRICK = ("double", "reorder", "alter", "replay", "misdeliver")
+BOTH_PATHS = ("lanes", "rank to rank")
+# What somebody on the wire does to a segment of a lane. The offsets are in bits from the TCP header,
+# and strike the length, the tag, the header and the payload of a record that the segment begins with.
+TRICKS = {
+    "lose": "drop",
+    "reset": "tcp flags & rst == 0 reject with tcp reset",
+    "lengthen": "ip length > 110 @th,256,16 set 0x5a5a",
+    "forge": "ip length > 110 @th,336,16 set 0x5a5a",
+    "misdeliver": "ip length > 110 @th,512,16 set 0x0100",
+    "alter": "ip length > 300 @th,1600,32 set 0x5a5a5a5a",
+}
+EVERY_TRICK = tuple(TRICKS)
 STRICT = ("--recovery", "strict")
 END_DEADLOCKS = ("--on-deadlock", "abort")
 RESET = "tcp flags & rst == 0 numgen random mod %d == 0 reject with tcp reset"
@@ -42,7 +52,7 @@ TINY = chatter(pool=16 * KIB, send_limit=16 * KIB, mtu=9000)
 THREADS = chatter(program="chatter-threads", mtu=60_000)
 ABSENT = chatter(program="absent-chatter")
 CUED = chatter(quirk="overflow-on-cue")
-# More peers than a rank has shortcuts or connections for, and more than 32 machines.
+# More peers than a rank has connections for, and more than 32 machines.
 CROWD = chatter(ranks=24, machines=12, quirk=CUED.quirk)
 GRID = chatter(ranks=40, machines=40, cores=1)
 
@@ -83,7 +93,7 @@ def filtering(seconds, machines=None, **rules):
 
 
 def cut_links_alone(stage):
-    """Datagrams and the ranks' connections still pass, and must not hide the cut."""
+    """Datagrams, lanes and the ranks' connections still pass, and must not hide the cut."""
     stage.machines[0].note(kind="cut", at=time.time())
     stage.network.filter_paths({"links": "drop"}, [2])
 
@@ -181,22 +191,23 @@ def helper(namespace, script, *arguments):
 
 
 def meddle(seconds, *tricks):
+    """Each trick strikes one segment of a lane in 30."""
+
     def action(stage):
         note_harmless(stage, f"meddling: {sorted(set(tricks))}")
-        with concurrent.futures.ThreadPoolExecutor() as pool:
-            meddler = pool.submit(helper, stage.network.switch, "meddler.py", seconds, *tricks)
-            time.sleep(0.3)
-            stage.network.spoil("ip protocol udp drop", seconds - 0.5)
-        result = meddler.result()
-        holds = result.returncode == 0 and int(result.stdout) > 0
-        stage.facts.append(
-            ("paths", holds, f"no datagram was meddled with: {result.stderr[-300:]}")
-        )
+        machines = range(stage.job.machines)
+        rule = "add rule ip paths lanes numgen random mod 30 == 0 counter %s\n"
+        for number in machines:
+            stage.network.hosts[number].nft("".join(rule % TRICKS[trick] for trick in tricks))
+        time.sleep(seconds)
+        struck = sum(map(stage.network.counted_on_lanes, machines))
+        stage.network.filter_paths({"lanes": None})
+        stage.facts.append(("paths", struck > 0, "no lane was meddled with"))
 
     return action
 
 
-def flood_ranks(seconds):
+def flood_udp_ports(seconds):
     def action(stage):
         note_harmless(stage, "flood of datagrams")
         ports = [
@@ -206,7 +217,7 @@ def flood_ranks(seconds):
                 [*host.prefix, "ss", "-Huan"], text=True
             ).splitlines()
         ]
-        stage.facts.append(("paths", ports, "no rank has a port"))
+        stage.facts.append(("paths", ports, "no machine has a UDP port"))
         result = helper(stage.network.hosts[-1], "stranger.py", "datagrams", seconds, *ports)
         stage.facts.append(("strangers", result.returncode == 0, result.stderr[-300:]))
 
@@ -332,28 +343,32 @@ def silent_connections(stage, dice):
     time.sleep(2)
 
 
-DATAGRAMS = {
+LANES = {
     "chatter": on_paths(wait(2), is_bound),
     "chatter-roomy": on_paths(wait(2), job=ROOMY),
     "chatter-tiny": on_paths(wait(2), job=TINY),
     "chatter-threads": on_paths(wait(2), job=THREADS),
     "chatter-local-nodes": Scenario(chatter(cores=8, seconds=3), figures=BOTH_PATHS),
     "chatter-rounding": on_paths(stutter(3), job=chatter(quirk="rounding")),
-    "datagrams-meddled": on_paths(meddle(6, *EVERY_TRICK)),
-    "datagrams-meddled-roomy": on_paths(meddle(6, *EVERY_TRICK), job=ROOMY),
-    "datagrams-meddled-threads": on_paths(meddle(6, *EVERY_TRICK), job=THREADS),
-    "datagrams-late": on_paths(meddle(8, *["reorder"] * 20, "hold", "lose"), job=TINY),
-    "datagrams-lost-sender-away": on_paths(filtering(8, datagrams=LOSE % 5), job=ABSENT),
+    "lanes-meddled": on_paths(meddle(6, *EVERY_TRICK)),
+    "lanes-meddled-roomy": on_paths(meddle(6, *EVERY_TRICK), job=ROOMY),
+    "lanes-meddled-threads": on_paths(meddle(6, *EVERY_TRICK), job=THREADS),
+    "lanes-late": on_paths(meddle(8, "lose"), job=TINY),
+    "lanes-lossy-sender-away": on_paths(filtering(8, lanes=LOSE % 5), job=ABSENT),
+    "lanes-blocked-one-way": on_paths(filtering(None, [1, 2], lanes="drop"), goes_on),
+    "lanes-refused": on_paths(filtering(None, lanes=RESET % 1), goes_on),
+    "lanes-long-segments-dropped": on_paths(
+        filtering(None, lanes="ip length > 500 drop"), goes_on, job=TINY
+    ),
+    "lanes-lost-last": last_words(
+        chatter(program="last-short-words", overflows=False), ("lanes closed",), lanes="drop"
+    ),
     "datagrams-blocked-one-way": on_paths(filtering(None, [1, 2], datagrams="drop"), goes_on),
     "datagrams-refused": on_paths(filtering(None, datagrams="reject"), goes_on),
     "datagrams-forbidden": on_paths(filtering(None, own_datagrams="drop"), goes_on),
-    "datagrams-long-ones-dropped": on_paths(
-        filtering(None, datagrams="ip length > 500 drop"), goes_on, job=TINY
+    "datagrams-flood": on_paths(
+        together(flood_udp_ports(13), lambda stage: stage.pester(13), goes_on)
     ),
-    "datagrams-lost-last": last_words(
-        chatter(program="last-short-words", overflows=False), ("repeats",), datagrams="drop"
-    ),
-    "datagrams-flood": on_paths(together(flood_ranks(13), lambda stage: stage.pester(13), goes_on)),
 }
 
 LOST = (*BOTH_PATHS, "connections lost")
@@ -386,9 +401,11 @@ CONNECTIONS = {
     "connections-replayed": Scenario(
         CHATTER, scripts.replay_while_links_reconnect, networked=True, figures=BOTH_PATHS
     ),
-    "firewall": on_paths(goes_on, figures=(), firewall={"ranks": "drop", "datagrams": "drop"}),
+    "firewall": on_paths(
+        goes_on, figures=(), firewall={"ranks": "drop", "lanes": "drop", "datagrams": "drop"}
+    ),
     "firewall-refusing": on_paths(
-        goes_on, figures=(), firewall={"ranks": RESET % 1, "datagrams": "reject"}
+        goes_on, figures=(), firewall={"ranks": RESET % 1, "lanes": RESET % 1, "datagrams": "reject"}
     ),
 }
 
@@ -480,7 +497,7 @@ FATAL = {
     "chatter-long-pause-agent": on_paths(wait(2), pause(1, "agent", LONG), job=ROOMY),
     "chatter-long-cut-one-way": on_paths(wait(2), cut([1], seconds=LONG, both_ways=False)),
     "chatter-links-cut-alone": on_paths(wait(2), cut_links_alone, job=ROOMY),
-    "chatter-kill-in-flood": on_paths(together(flood_ranks(14), kill(3, "machine"))),
+    "chatter-kill-in-flood": on_paths(together(flood_udp_ports(14), kill(3, "machine"))),
     "roaming-kill-machine": on_paths(
         links_come_and_go,
         kill(20, "machine"),
@@ -490,7 +507,7 @@ FATAL = {
     ),
     "chatter-orphan": Scenario(chatter(quirk="orphan"), networked=True, figures=BOTH_PATHS),
     "chatter-deadlock": on_paths(
-        together(meddle(4, *EVERY_TRICK, "lose"), filtering(4, ranks=RESET % 30), stutter(4)),
+        together(meddle(4, *EVERY_TRICK), filtering(4, ranks=RESET % 30), stutter(4)),
         run_into_deadlock,
         job=chatter(quirk="deadlock", options=END_DEADLOCKS),
     ),
@@ -515,4 +532,4 @@ BYSTANDERS = {
     "beside-silent-connections": beside_bystanders(silent_connections),
 }
 
-PATHS = BYSTANDERS | ONLY_DELAY | FATAL | CONNECTIONS | DATAGRAMS
+PATHS = BYSTANDERS | ONLY_DELAY | FATAL | CONNECTIONS | LANES

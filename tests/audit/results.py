@@ -28,7 +28,7 @@ def describe(name, outcome):
     lines = [
         f"{'FAILED' if outcome['complaints'] else 'kept':6} {name}: {outcome['steps']} steps, "
         f"{figures['messages']:,} messages, {figures['recoveries']} recoveries, "
-        f"{figures['fenced']} fenced, {figures['datagrams']:,} datagrams, "
+        f"{figures['fenced']} fenced, {figures['lanes']:,} packets on lanes, "
         f"{figures['rank to rank'] >> 20} MiB between ranks{read}{told}"
     ]
     return "\n".join(
@@ -58,8 +58,8 @@ def table(outcomes):
         f"\n{total['messages']:,} messages, {total['probes']:,} probes, "
         f"{total['cancels']:,} cancels, {total['blocks']:,} blocks of collectives, "
         f"{total['reductions']:,} reductions, {total['recoveries']:,} recoveries. "
-        f"{total['fenced']:,} machines and links were fenced. Ranks sent {total['datagrams']:,} "
-        f"datagrams, repeated {total['repeats']:,} of them, moved {total['rank to rank'] >> 20:,} "
+        f"{total['fenced']:,} machines and links were fenced. Lanes carried {total['lanes']:,} "
+        f"packets, and {total['lanes closed']:,} ends closed. Ranks moved {total['rank to rank'] >> 20:,} "
         f"MiB on their own connections and lost {total['connections lost']:,} of those. "
         f"Of that, libfabric read {total['libfabric'] >> 20:,} MiB and gave up "
         f"{total['fallbacks']:,} messages. "

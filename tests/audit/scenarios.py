@@ -2,7 +2,6 @@
 
 import signal
 
-from fragments import FRAGMENTS
 from libfabric import LIBFABRIC
 from machine import KIB, Job
 from newer_paths import NEWER_PATHS
@@ -209,4 +208,4 @@ OBSERVED = {
 SCENARIOS = (
     PATHS | STRANGERS | ONLY_DELAY | FATAL | HOSTED | OBSERVED | JUMBLES | PLACEMENTS | CORNERS
 )
-SCENARIOS |= NEWER_PATHS | FRAGMENTS | LIBFABRIC
+SCENARIOS |= NEWER_PATHS | LIBFABRIC

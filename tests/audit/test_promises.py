@@ -47,7 +47,7 @@ class Promises(unittest.TestCase):
     def test_paths_from_rank_to_rank(self):
         if not network.is_possible() or len(os.sched_getaffinity(0)) < 2:
             self.skipTest("these need network namespaces, and two cores for a machine")
-        self.assert_kept("chatter-troubled", "datagrams-lost-last", "checkpoint", jobs=2)
+        self.assert_kept("chatter-troubled", "lanes-lost-last", "checkpoint", jobs=2)
 
     def test_a_read_that_outlasts_its_endpoint(self):
         if not network.is_possible() or len(os.sched_getaffinity(0)) < 2:

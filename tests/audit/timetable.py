@@ -16,7 +16,7 @@ SHORT = 9.5
 LONG = 11.5
 PASS_SECONDS = 150
 FABRIC = ("--bulk", "libfabric:net")
-BOTH_PATHS = ("datagrams", "rank to rank")
+BOTH_PATHS = ("lanes", "rank to rank")
 
 
 @dataclasses.dataclass
@@ -109,7 +109,7 @@ def everywhere(kind, seconds):
 
 
 def draw_pass(seed, machines):
-    """Ranks open shortcuts only if each has a core, so most jobs have one rank on each machine."""
+    """Ranks open lanes only if each has a core, so most jobs have one rank on each machine."""
     dice = random.Random(seed)
 
     def job(program, *options, ranks_each=1, **more):
@@ -122,7 +122,7 @@ def draw_pass(seed, machines):
 
     chatter, fabric = job("chatter"), job("chatter", *FABRIC)
     assembly = job("assembly-apart")
-    read = ("datagrams", "libfabric")
+    read = ("lanes", "libfabric")
 
     def delays(victim, target):
         return {
@@ -141,9 +141,9 @@ def draw_pass(seed, machines):
         begins=0,
         last_event=70,
         entries=[
-            Entry("delay-chatter", chatter, (*BOTH_PATHS, "repeats"), delays(anyone(), "rank")),
+            Entry("delay-chatter", chatter, (*BOTH_PATHS, "lanes closed"), delays(anyone(), "rank")),
             Entry("delay-libfabric", fabric, read, delays(anyone(), "agent")),
-            Entry("delay-assembly", assembly, ("datagrams", "blocks"), delays(0, "machine")),
+            Entry("delay-assembly", assembly, ("lanes", "blocks"), delays(0, "machine")),
             Entry(
                 "delay-fence",
                 job("load", ranks_each=2, quirk="overflow-on-cue"),
@@ -186,7 +186,7 @@ def draw_pass(seed, machines):
             Entry(
                 "stop-collector-feeding",
                 job("feeding"),
-                ("datagrams",),
+                ("lanes",),
                 {8: stutter(dice, machines, 3), 15: kill(machines - 1, "rank", signal.SIGSTOP)},
             ),
             Entry(

@@ -240,11 +240,13 @@ class Verdict:
         job = self.job
         ranks_each = math.ceil(job["ranks"] / job["machines"])
         # For each peer on another machine, a connection each way and one that is being replaced.
-        # Each of the two paths also has a socket, a poll set, and a poll set and an event for its
-        # thread; datagrams have a timer. One more exists twice while it moves to a high number.
+        # That path also has a socket, a poll set, and a poll set and an event for its thread. Lanes
+        # have a socket each, a line and a poll set. Two more exist while they move to high numbers.
+        width = min(4, (ranks_each + 1) // 2)
+        lanes = min((job["machines"] - 1) * width, max(12 * width, 16))
         peers = job["ranks"] - job["ranks"] // job["machines"]
         each_way = CONNECTIONS_OF_A_RANK // 2
-        of_rank = min(each_way, peers) + min(each_way, 2 * peers) + 9 + 1
+        of_rank = min(each_way, peers) + min(each_way, 2 * peers) + 4 + lanes + 2 + 2
         # libfabric's TCP providers have such connections too, and no limit on their number.
         of_rank += 3 * peers * uses_libfabric(job)
         # A link may have six dials beside its connection, and so may its peer.
@@ -395,8 +397,8 @@ class Verdict:
         for what, holds in claims.items():
             self.expect("report", holds, f"the report is wrong about {what}")
         self.figures["recoveries"] = count
-        self.figures["datagrams"] = report["shortcut_packets"]
-        self.figures["repeats"] = report["shortcut_repeats"]
+        self.figures["lanes"] = report["lane_packets"]
+        self.figures["lanes closed"] = report["lanes_closed"]
         self.figures["libfabric"] = report["bulk_bytes"]["libfabric"]
         self.figures["fallbacks"] = report["libfabric_fallbacks"]
         self.figures["rank to rank"] = report["bulk_bytes"]["tcp"] + self.figures["libfabric"]

@@ -1,4 +1,4 @@
-foreach(program connections extra_memory flood footprint frozen full_pool held_calls incast large late_collector neighbours pending_collectives phases progress random_requests requests reverse_tags staggered stalled timesteps turns)
+foreach(program connections extra_memory flood footprint frozen full_pool held_calls incast large late_collector neighbours pending_collectives phases progress random_requests requests reverse_tags ring_graph staggered stalled timesteps turns)
   sluice_test_program(e2e_${program} programs/${program}.cpp)
 endforeach()
 sluice_test_program(e2e_wakeups programs/wakeups.cpp)
@@ -39,6 +39,7 @@ sluice_job_tests(progress Progress 4)
 # Beside compilers, each wake-up is charged up to four times as much processor time.
 sluice_job_tests(progress Idle ${whole_machine})
 sluice_job_tests(progress PendingCollectives 2)
+sluice_job_tests(progress SparseGraph 8)
 sluice_job_tests(timesteps SameBits 8)
 sluice_job_tests(turns SlowLink 2)
 sluice_job_tests(wakeups WithoutTicks 2)

@@ -10,7 +10,6 @@ from pathlib import Path
 
 import network
 from job_test import BUILD, SLUICE, JobTest
-from open_bug import open_bug
 
 FULL_NODES, FULL_RANKS, CORES = 1000, 4096, 32
 NODES = int(os.environ.get("TEST_NODES", FULL_NODES))
@@ -34,7 +33,6 @@ class RecoveryTime(JobTest):
         network.isolate()
 
     def measure(self, options):
-        """A job that fails or does not overflow is no part of the open bug."""
         before = processor_ticks()
         subprocess.run([SLUICE, "run", "-n", str(RANKS), "--local-nodes", str(NODES), "--report",
                         "report.json", BUILD / "bench" / "main_job",
@@ -48,7 +46,6 @@ class RecoveryTime(JobTest):
         print(f"{self.report['recoveries_over_100ms']} of {self.report['recoveries']} recoveries were "
               f"over 100 ms: {self.report['recovery_ms']}; the host lost {lost / total:.0%} of its time")
 
-    @open_bug("recovery-over-100-ms")
     def assert_none_was_over(self):
         self.assertEqual(self.report["recoveries_over_100ms"], 0)
 

@@ -1,9 +1,11 @@
 """Large messages between machines travel from rank to rank, and not through the agents."""
 
 import json
+import os
 import signal
 import subprocess
 import time
+import unittest.mock
 
 import processes
 from job_test import KIB, MIB, JobTest, sluice_run
@@ -37,7 +39,8 @@ class Connections(JobTest):
 
     def test_connections_are_bounded_and_follow_the_traffic(self):
         """Each rank hears 1 MiB from 14 peers, of which 12 fit, and later 1 + 16 MiB from
-        another. The program checks that the connections are made."""
+        another. The program counts all its sockets, so there must be no lanes among them."""
+        self.enterContext(unittest.mock.patch.dict(os.environ, SLUICE_LANES="off"))
         through_agents, direct = self.carried("many-peers", ranks=16, nodes=16)
         self.assertEqual(through_agents + direct, 16 * 31 * MIB)
         self.assertLessEqual(through_agents, 16 * 15 * MIB)

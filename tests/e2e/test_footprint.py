@@ -26,7 +26,7 @@ class Footprint(JobTest):
         self.assertLessEqual(taken, 120 + 4.2 + PROGRAMS_OWN_MIB)
 
     def test_the_direct_paths_take_hardly_any_address_space(self):
-        """Two ranks have a core each even on a small host, and so use shortcuts too."""
+        """Two ranks have a core each even on a small host, and so use lanes too."""
         job = subprocess.run([SLUICE, "run", "-n", "2", "--local-nodes", "2", "prlimit", f"--as={1024 * MIB}",
                               BUILD / "tests/e2e_footprint"], cwd=self.scratch, check=True,
                              stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=120)
@@ -34,7 +34,7 @@ class Footprint(JobTest):
         self.assertLessEqual(since_init, 5, "two messages of 1 MiB are the program's own")
 
     def test_threads_and_descriptors(self):
-        """Three ranks have a core each, and so use shortcuts. Sixteen use up their connections."""
+        """Three ranks have a core each, and so use lanes. Sixteen use up their connections."""
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:3])
         for ranks in 3, 16:
             report = self.run_job("e2e_footprint", ranks=ranks, nodes=ranks)

@@ -64,3 +64,9 @@ class PendingCollectives(JobTest):
 
     def test_100000_on_25000_communicators(self):
         self.run_job("e2e_pending_collectives", 100_000, 25_000, ranks=2)
+
+
+class SparseGraph(JobTest):
+    def test_declaring_a_ring_takes_a_few_messages_for_each_rank(self):
+        report = self.run_job("e2e_ring_graph", ranks=150, nodes=3)
+        self.assertLess(report["messages_delivered"], 40 * 150)

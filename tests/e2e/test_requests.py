@@ -31,7 +31,7 @@ class Requests(JobTest):
     def test_cancel_long_send_too_late(self):
         self.run_case("cancel-long-send-too-late")
 
-    @open_bug("wait-after-late-cancel-of-long-send")
+    @open_bug("wait-after-late-cancel-of-long-send", "still running")
     def test_cancel_send_beyond_the_limit_too_late(self):
         self.run_case("cancel-send-beyond-the-limit-too-late", nodes=(1,), seconds=3,
                       send_limit=MIB)
@@ -76,9 +76,9 @@ class Requests(JobTest):
         self.assertNotIn("bad_alloc", job.stderr)
 
     def test_a_wait_is_not_unwound_for_lack_of_memory(self):
-        """The job succeeds on a host with too few cores for shortcuts."""
+        """The job succeeds on a host with too few cores for lanes."""
         try:
-            self.run_case("new-shortcut-without-memory", nodes=(2,))
+            self.run_case("new-lane-without-memory", nodes=(2,))
         except AssertionError as failure:
             self.assertIn("rank 1 ran out of memory for its messages", str(failure))
 

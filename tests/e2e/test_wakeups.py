@@ -72,9 +72,9 @@ class WithoutTicks(JobTest):
         return reports
 
     def test_ping_pong(self):
-        self.run_case("ping-pong", 1000, shortcuts="off")
+        self.run_case("ping-pong", 1000, lanes="off")
 
-    def test_ping_pong_on_shortcuts(self):
+    def test_ping_pong_on_lanes(self):
         self.run_case("ping-pong", 1000, ON_TWO_MACHINES[:2])
 
     def test_several_threads_wait(self):
@@ -95,12 +95,15 @@ class WithoutTicks(JobTest):
     def test_writer_is_overtaken_in_the_inbox(self):
         self.run_case("overtaken", 30, ON_ONE_MACHINE)
 
+    def test_writers_wait_for_room_on_a_machine_with_over_64_ranks(self):
+        self.run_case("needless-waiter", 12, [(66, 1, 4), (130, 1, 4)])
+
     def test_floods_through_overflows(self):
         for report in self.run_case("flood", 6, pool=256 * KIB, send_limit=256 * KIB):
             self.assertGreater(overflows(report), 0)
 
     def test_outbox_is_full_while_the_sender_computes(self):
-        self.run_case("full-outbox", 6, [(2, 2, 4), (2, 2, 1)], shortcuts="off")
+        self.run_case("full-outbox", 6, [(2, 2, 4), (2, 2, 1)], lanes="off")
 
     def test_count_of_awaited_packets_has_wrapped_around(self):
         self.run_case("count-wraps", 300, [(2, 1, 2)])
@@ -111,7 +114,7 @@ class LostWakeups(JobTest):
     timer takes, and goes on to the right result once the timers run again."""
 
     def check(self, placement, loses):
-        job = Job(self.scratch, "ping-pong", 300, placement, loses, shortcuts="off")
+        job = Job(self.scratch, "ping-pong", 300, placement, loses, lanes="off")
         self.assertTrue(job.hangs_for(3))
         (job.folder / "no-ticks").unlink()
         self.assertEqual(job.process.wait(120), 0)

@@ -21,30 +21,34 @@ sluice_job_tests(fence Waits 4)
 sluice_job_tests(fence Fatal 1)
 sluice_job_tests(fence OnTheNetwork 1)
 sluice_job_tests(fence Blame 1)
-sluice_job_tests(shortcuts OnLoopback 2)
-sluice_job_tests(shortcuts OnTheNetwork 3)
-sluice_job_tests(shortcuts UnderOverflow 4)
-# These count datagrams, or demand steps that are shorter than the 20 ms after which a datagram is
-# repeated. On a crowded host a rank may wait that long for a core.
+sluice_job_tests(lanes OnLoopback 2)
+sluice_job_tests(lanes OnTheNetwork 3)
+sluice_job_tests(lanes UnderOverflow 4)
+# These count what lanes carry. A lane closes if it stands still for 60 ms, and on a crowded host a
+# rank may wait that long for a core.
 set_tests_properties(
-  fault.shortcuts.OnLoopback.a_sleeping_rank_is_woken_by_its_datagram
-  fault.shortcuts.OnLoopback.a_collector_takes_feeders_from_its_agent
-  fault.shortcuts.OnLoopback.it_does_so_although_the_agents_have_cores
-  fault.shortcuts.OnTheNetwork.a_calm_network_carries_nearly_every_sum
-  fault.shortcuts.OnTheNetwork.a_firewall_blocks_them_from_the_start
-  fault.shortcuts.OnTheNetwork.a_firewall_blocks_them_later
-  fault.shortcuts.OnTheNetwork.messages_longer_than_the_mtu_travel_in_fragments
-  fault.shortcuts.OnTheNetwork.fragments_that_arrive_as_one_read_are_told_apart
-  fault.shortcuts.OnTheNetwork.a_stranger_sends_garbage_replays_and_forgeries
-  fault.shortcuts.OnTheNetwork.loss_duplication_reordering_corruption_and_resets
+  fault.lanes.OnLoopback.a_sleeping_rank_is_woken_by_its_lane
+  fault.lanes.OnLoopback.results_that_go_one_way_open_lanes
+  fault.lanes.OnLoopback.lanes_open_although_the_agents_have_cores
+  fault.lanes.OnLoopback.ranks_that_are_stopped_in_a_lane_hold_up_no_other
+  fault.lanes.OnTheNetwork.a_calm_network_carries_nearly_every_sum
+  fault.lanes.OnTheNetwork.a_firewall_blocks_lanes_from_the_start
+  fault.lanes.OnTheNetwork.a_firewall_silences_open_lanes
+  fault.lanes.OnTheNetwork.messages_longer_than_the_mtu_travel_on_lanes
+  fault.lanes.OnTheNetwork.records_that_arrive_as_one_bundle_are_told_apart
+  fault.lanes.OnTheNetwork.a_stranger_sends_garbage_replays_and_forgeries
+  fault.lanes.OnTheNetwork.loss_duplication_reordering_corruption_and_resets
   PROPERTIES PROCESSORS ${whole_machine} LABELS whole_machine COST 0)
 sluice_job_tests(large_messages OnlyDelay 2)
+sluice_job_tests(large_messages Pushed 2)
 sluice_job_tests(large_messages BehindAFirewall 2)
 sluice_job_tests(large_messages Fatal 1)
 sluice_job_tests(collectives OnlyDelay 3)
 sluice_job_tests(collectives Fatal 3)
 sluice_job_tests(file_locks OnlyDelay 1)
 sluice_job_tests(file_locks Fatal 1)
+sluice_job_tests(windows OnlyDelay 4)
+sluice_job_tests(windows Fatal 2)
 sluice_job_tests(strangers OnTheNetwork 2)
 sluice_job_tests(strangers OnThisMachine 1)
 if(NOT SLUICE_SANITIZE)  # they only wait, and the simulator runs the same code under sanitizers

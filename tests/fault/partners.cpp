@@ -1,5 +1,5 @@
 // partners SCENE
-// Ranks that keep exchanging small messages, so that they use their shortcuts. Every byte and the
+// Ranks that keep exchanging small messages, so that they use lanes. Every byte and the
 // order are checked. Rank 0 prints every thousandth step, until the flag "finish" is raised.
 #include <sys/socket.h>
 
@@ -13,7 +13,7 @@ namespace {
 
 constexpr int kWarmUpSteps = 1000;
 
-// Mostly what fits a datagram; but also what is too long for the path, the window or any datagram.
+// Mostly short; but also longer than the MTU, than one read of a lane, and than any packet.
 int SizeFor(int step) {
   constexpr std::array kLongSizes{1500, 9000, 30'000, 60'000, 200'000};
   const std::uint64_t dice = Scramble(step);
@@ -75,22 +75,44 @@ void TakeTurnsSleeping() {
 
 // No two ranks send to each other. Rank 0 collects from all but rank 1, which passes on its word
 // that the next step may begin.
-void FeedACollector(int result_bytes) {
+void FeedACollector() {
+  constexpr int kResultBytes = 8000;
   Stream results(1);
   Stream words(2);
   for (int step = 0; step < 500; ++step) {
     if (Rank() == 0) {
       words.StartSend(1, 8);
-      for (int feeder = 2; feeder < Size(); ++feeder) results.Receive(feeder, result_bytes);
+      for (int sender = 2; sender < Size(); ++sender) results.Receive(sender, kResultBytes);
     } else if (Rank() == 1) {
       words.Receive(0, 8);
-      for (int feeder = 2; feeder < Size(); ++feeder) words.StartSend(feeder, 8);
+      for (int sender = 2; sender < Size(); ++sender) words.StartSend(sender, 8);
     } else {
       words.Receive(1, 8);
-      results.StartSend(0, result_bytes);
+      results.StartSend(0, kResultBytes);
     }
     words.FinishSends();
     results.FinishSends();
+  }
+}
+
+// Each rank swaps bursts with its twin on the other machine. Only the first pair prints its steps.
+void WorkBesideBystanders() {
+  constexpr int kBurst = 12;
+  const int pair = Rank() % (Size() / 2);
+  const int twin = (Rank() + Size() / 2) % Size();
+  if (pair != 0) std::printf("pid %d\n", getpid());
+  MPI_Barrier(MPI_COMM_WORLD);
+  Stream bursts(1);
+  for (int step = 1, stops = 0; stops == 0; ++step) {
+    const int bytes = pair == 0 ? 60'000 : 20'000;
+    for (int i = 0; i < kBurst; ++i) bursts.StartSend(twin, bytes - step % 1000);
+    for (int i = 0; i < kBurst; ++i) bursts.Receive(twin, bytes - step % 1000);
+    bursts.FinishSends();
+    if (Rank() == 0 && step % 10 == 0) std::printf("step %d\n", step);
+    const int wants_to_stop = IsRaised("finish");
+    MPI_Sendrecv(&wants_to_stop, 1, MPI_INT, twin, 2, &stops, 1, MPI_INT, twin, 2, MPI_COMM_WORLD,
+                 MPI_STATUS_IGNORE);
+    stops |= wants_to_stop;
   }
 }
 
@@ -113,8 +135,8 @@ int main(int argc, char** argv) {
   int provided = 0;
   MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &provided);
   const std::string scene = argv[1];
-  if (scene == "feeders" || scene == "short-feeders") {
-    FeedACollector(scene == "feeders" ? 8000 : 4000);
+  if (scene == "results" || scene == "bystanders") {
+    scene == "results" ? FeedACollector() : WorkBesideBystanders();
     return Finish();
   }
   if (scene == "long-halos") {

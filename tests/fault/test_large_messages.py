@@ -106,6 +106,24 @@ class OnlyDelay(LargeHalos):
         self.assert_only_delay(job)
 
 
+class Pushed(OnlyDelay):
+    """These sends are done before their data has arrived, so only a copy can make up for a loss."""
+
+    traffic = ("--halo-kib", 200)
+
+    def test_corruption(self):
+        super().test_corruption()
+
+    def test_all_at_once_at_peak_traffic(self):
+        super().test_all_at_once_at_peak_traffic()
+
+    def test_only_the_ranks_connections_fall_silent(self):
+        super().test_only_the_ranks_connections_fall_silent()
+
+    def test_rank_and_agent_paused(self):
+        super().test_rank_and_agent_paused()
+
+
 class BehindAFirewall(JobTest):
     """The scenes are in tests/e2e/programs/connections.cpp. Each machine has one rank."""
 

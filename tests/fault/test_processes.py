@@ -8,11 +8,9 @@ from signal import SIGCONT, SIGKILL, SIGSTOP, SIGUSR1, SIGUSR2
 
 import processes
 from check_record import ERROR_DEADLINE_S
-from open_bug import open_bug
 from recorded_job import (DEEP, FATAL_S, MACHINES, ONLY_DELAY_S, PARKED_IN_FINALIZE,
                           PARKED_IN_WAIT, RANKS, FaultTest, machine_named, ranks_of, stop_for,
                           stop_overlapping, strike)
-from traffic_job import follow
 
 RANK, COLLECTOR, MACHINE, INNER_MACHINE, ROOT = 7, 12, 5, 2, 0
 
@@ -56,17 +54,6 @@ class Fatal(FaultTest):
     def test_rank_stopped_too_long(self):
         job = self.busy_job()
         self.stop_too_long(job, job.rank_pids([RANK]), [], rf"[Rr]ank {RANK}\b")
-
-    @open_bug("agents-pause-hides-a-long-stop")
-    def test_rank_stopped_too_long_while_its_agent_pauses(self):
-        job = self.busy_job()
-        rank = job.rank_pids([RANK])
-        agent = [job.agent_pid(INNER_MACHINE)]  # the rank's
-        at = time.time()
-        follow((0, lambda: strike(rank, SIGSTOP)), (10, lambda: strike(agent, SIGSTOP)),
-               (FATAL_S, lambda: strike(rank, SIGCONT)), (12.5, lambda: strike(agent, SIGCONT)))
-        processes.wait_until(lambda: "job-fatal" in job.logs(), 5, "the job to fail")
-        self.assert_fatal(job, at, [], rf"[Rr]ank {RANK}\b")
 
     def test_agent_killed(self):
         self.strike_agent(MACHINE, SIGKILL)

@@ -12,7 +12,7 @@ import processes
 import stranger
 from network import address
 from record import read_records
-from recorded_job import JOIN_PORT, MACHINES, RANKS_EACH, FaultTest, NetworkTest
+from recorded_job import JOIN_PORT, MACHINES, FaultTest, NetworkTest
 
 NOBODY = 65534
 
@@ -43,7 +43,7 @@ class OnTheNetwork(NetworkTest):
                 self.assertLess(len(stranger.say(door, data)), 200, "told a stranger too much")
         for machine in range(MACHINES):
             ports = self.network.listening_ports(machine, "udp")
-            self.assertLessEqual(len(ports), RANKS_EACH, "only ranks' shortcuts use UDP")
+            self.assertLessEqual(len(ports), 1, "only the agent's pings use UDP")
             for port in ports:
                 self.assertEqual(stranger.throw((address(machine), port), stranger.garbage()), b"")
         self.assert_counted(self.assert_only_delay(job))

@@ -109,8 +109,13 @@ class Game {
     };
     bulk::FrameWriter writer(pair_.ranks[liar],
                              {.id = pair_.connections.rbegin()->first, .sending_key = pipe.key});
-    const bulk::FrameHeader header{bulk::FrameHeader::Kind{input_.ConsumeIntegralInRange(0U, 4U)},
-                                   input_.ConsumeIntegralInRange(0U, 4U), number(), number()};
+    bulk::FrameHeader header{bulk::FrameHeader::Kind{input_.ConsumeIntegralInRange(0U, 8U)},
+                             input_.ConsumeIntegralInRange(0U, 4U), number(), number()};
+    header.fetched[0] = input_.ConsumeIntegralInRange(0U, 4U);
+    header.push = {.message_bytes = number(),
+                   .tag = input_.ConsumeIntegralInRange(-1, 4),
+                   .sequence = input_.ConsumeIntegralInRange(0U, 4U),
+                   .generation = 1};
     const Blob payload(input_.ConsumeBool() ? header.bytes % 200 : 0);
     writer.add(header, payload);
     writer.write();
@@ -128,7 +133,7 @@ class Game {
   FuzzedDataProvider& input_;
   std::list<Pending<SendRequest>> sends_;
   std::list<Pending<ReceiveRequest>> receives_;
-  ConnectedPair pair_;
+  ConnectedPair pair_{input_.ConsumeBool() ? ConnectedPair::kWithPushes : ConnectedPair::kLimits};
   Tag last_tag_ = 0;
 };
 

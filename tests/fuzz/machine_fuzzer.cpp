@@ -290,12 +290,17 @@ class MachineScript {
     put_value(body, std::array{any_duration(), any_duration(), any_duration()});
     std::vector<RecoveryEvents> answer(1 + byte() / 128);
     for (RecoveryEvents& events : answer) {
-      events = {
-          any_past_moment(), any_past_moment(),
-          any_past_moment(), any_past_moment(),
-          any_past_moment(), any_machine(),
-          any_machine(),     any_duration(),
-          byte() % 4,        {static_cast<Stall::Kind>(byte() % 5), any_machine(), any_duration()}};
+      events = {any_past_moment(),
+                any_past_moment(),
+                any_past_moment(),
+                any_past_moment(),
+                any_past_moment(),
+                any_machine(),
+                any_machine(),
+                any_duration(),
+                {any_duration(), any_duration()},
+                byte() % 4,
+                {static_cast<Stall::Kind>(byte() % 5), any_machine(), any_duration()}};
     }
     put_list(body, answer);
     return body;

@@ -1,4 +1,4 @@
-// Times an incast on the shipped protocol code, in virtual time. See docs/scale-limits.md.
+// Times an incast on the shipped protocol code, in virtual time. See docs/scale.md.
 #include <sys/prctl.h>
 
 #include <CLI/CLI.hpp>
@@ -37,7 +37,10 @@ class Incast {
       Duration start = random_.up_to(kStartSkew);
       for (Process& process : host.processes()) {
         cluster_.timeline.after(start, [=, this, &host, &process] {
-          if (&process != &collector_) process.send(messages(process.rank()), tag);
+          const int count = &process == &collector_ ? 0 : messages(process.rank());
+          for (int index = 0; index < count; ++index) {
+            process.send(tag == kResultTag ? tag_of_result(index) : tag);
+          }
           host.wake();
         });
         start += settings_.rank_skew;
@@ -62,6 +65,25 @@ class Incast {
     return bursts;
   }
 
+  Tag tag_of_result(int index) const {
+    return settings_.order == Order::kByTag ? kResultTag + index : kResultTag;
+  }
+
+  std::list<Pattern> receives_for(const std::vector<int>& bursts) const {
+    const Order order = settings_.order;
+    const bool names_senders = order == Order::kBySender || order == Order::kRound;
+    std::vector<std::list<Pattern>> rounds(std::ranges::max(bursts));
+    for (RankId sender = 0; sender < std::ssize(bursts); ++sender) {
+      for (int index = 0; index < bursts[sender]; ++index) {
+        rounds[order == Order::kBySender ? 0 : index].push_back(
+            {.source = names_senders ? sender : kAnySource, .tag = tag_of_result(index)});
+      }
+    }
+    std::list<Pattern> receives;
+    for (std::list<Pattern>& round : rounds) receives.splice(receives.end(), round);
+    return receives;
+  }
+
   void run_step() {
     const Instant start = cluster_.timeline.now();
     const Host::Packets before = collector_host_.packets();
@@ -69,7 +91,7 @@ class Incast {
     const auto messages = std::accumulate(bursts.begin(), bursts.end(), std::int64_t{0});
     fire([bursts = bursts.data()](RankId rank) { return bursts[rank]; }, kResultTag);
     cluster_.run_for(settings_.late);
-    collector_.collect(messages, kResultTag);
+    collector_.collect(receives_for(bursts));
     collector_host_.wake();
     cluster_.run_until([&] { return !collector_.is_collecting(); });
 
@@ -137,6 +159,14 @@ void declare_options(CLI::App& app, Settings& settings) {
   app.add_option("--steps", settings.steps);
   app.add_option("--burst", settings.burst, "Messages from each rank in a step");
   app.add_flag("--uneven", settings.is_uneven, "Random bursts, and one in 32 is 8 times as long");
+  const std::map<std::string, Order> orders{{"arrival", Order::kArrival},
+                                            {"by-sender", Order::kBySender},
+                                            {"round", Order::kRound},
+                                            {"by-tag", Order::kByTag}};
+  app.add_option_function<std::string>(
+         "--order", [&, orders](const std::string& name) { settings.order = orders.at(name); },
+         "Of the collector's receives")
+      ->check(CLI::IsMember(orders));
   app.add_option("--message", settings.message_bytes)->transform(size)->check(CLI::Range(1, 65536));
   app.add_option("--prefill", settings.prefill_bytes, "Left in the pool (56M)")->transform(size);
   app.add_flag("--at-root", settings.collector_at_root, "The first rank collects, not the last");

@@ -31,31 +31,28 @@ Process::Process(const Settings& settings, Host& host, RankId self)
                  .send_area = is_collector() ? Bytes() : memory_.bytes()},
                 *this) {}
 
-void Process::send(int messages, Tag tag) {
+void Process::send(Tag tag) {
   sends_.remove_if([](const SendRequest& send) { return send.done; });
-  for (int i = 0; i < messages; ++i) {
-    sends_.push_back({.tag = tag, .data = any_data(settings_.message_bytes)});
-    endpoint_.start(sends_.back());
-  }
+  sends_.push_back({.tag = tag, .data = any_data(settings_.message_bytes)});
+  endpoint_.start(sends_.back());
   has_news_ = true;
 }
 
-void Process::collect(std::int64_t messages, Tag tag) {
-  left_to_collect_ = messages;
-  wanted_tag_ = tag;
+void Process::collect(std::list<Pattern> receives) {
+  to_collect_ = std::move(receives);
   has_news_ = true;
 }
 
 void Process::receive_what_is_there() {
-  while (left_to_collect_ > 0) {
+  while (!to_collect_.empty()) {
     if (!receive_) {
-      receive_ = {.pattern = {.tag = wanted_tag_}, .buffer = any_data(settings_.message_bytes)};
+      receive_ = {.pattern = to_collect_.front(), .buffer = any_data(settings_.message_bytes)};
       endpoint_.start(*receive_);
       endpoint_.pump();
     }
     if (!receive_->done) return;
     receive_.reset();
-    --left_to_collect_;
+    to_collect_.pop_front();
     ++packets_handled_;
   }
 }

@@ -21,9 +21,9 @@ class Process final : private Port {
  public:
   Process(const Settings& settings, Host& host, RankId self);
 
-  void send(int messages, Tag tag);
-  void collect(std::int64_t messages, Tag tag);
-  bool is_collecting() const { return left_to_collect_ > 0; }
+  void send(Tag tag);
+  void collect(std::list<Pattern> receives);
+  bool is_collecting() const { return !to_collect_.empty(); }
 
   // Does all that it can. Returns how many packets it read or wrote.
   std::size_t run();
@@ -39,7 +39,7 @@ class Process final : private Port {
   bool closed() const { return closed_; }
   // A sender has no pool here, and in a real job an empty one.
   PoolPressure pressure() const {
-    return is_collector() ? endpoint_.pressure(left_to_collect_ == 0) : PoolPressure::kLow;
+    return is_collector() ? endpoint_.pressure(to_collect_.empty()) : PoolPressure::kLow;
   }
   RankCounters counters() const { return endpoint_.counters(); }
 
@@ -71,8 +71,7 @@ class Process final : private Port {
   std::size_t outbox_bytes_ = 0;
   std::vector<std::byte> reserved_;
   std::size_t packets_handled_ = 0;
-  std::int64_t left_to_collect_ = 0;
-  Tag wanted_tag_ = 0;
+  std::list<Pattern> to_collect_;
   bool closed_ = false;
   bool has_news_ = false;
 };

@@ -23,6 +23,9 @@ struct Costs {
   }
 };
 
+// As in bench/receive_orders.
+enum class Order : std::uint8_t { kArrival, kBySender, kRound, kByTag };
+
 struct Settings {
   JobSettings job{.shape = {.ranks = 4096, .nodes = 1000}};
   CreditLimits credit;
@@ -30,6 +33,7 @@ struct Settings {
   int steps = 3;
   int burst = 1;  // messages from each rank in a step
   bool is_uneven = false;
+  Order order = Order::kArrival;
   std::size_t message_bytes = 8 * kKiB;
   std::size_t prefill_bytes = 56 * kMiB;  // wanted only after the last step
   Duration late = 200ms;

@@ -1,7 +1,6 @@
-! Without an interface, gfortran 12 passes an associate name as if it were contiguous. A call
-! that ends a loop cannot be given one.
+! Without an interface, gfortran 12 passes an associate name as if it were contiguous.
 program associate_names
-  use mpi
+  include 'mpif.h'
   integer :: rows(4, 4), got(4), error, i
   integer, allocatable :: line(:)
   integer(MPI_ADDRESS_KIND) :: address
@@ -10,15 +9,12 @@ program associate_names
   line = rows(:, 3)
   associate (line => rows(1, :), column => rows(:, 2), one => rows(1, 2:2))
 #ifdef STRIDED
-    do 10 i = 1, 1
-10  call MPI_Allreduce(line, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    call MPI_Allreduce(line, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
 #elif defined(PAIR)
-    do 10 i = 1, 1
-10  call MPI_Allreduce(line, got, 1, MPI_2INTEGER, MPI_MAXLOC, MPI_COMM_SELF, error)
+    call MPI_Allreduce(line, got, 1, MPI_2INTEGER, MPI_MAXLOC, MPI_COMM_SELF, error)
 #elif defined(VARIABLE_STRIDE)
     associate (part => rows(1, ::line(1)))
-      do 10 i = 1, 1
-10    call MPI_Allreduce(part, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+      call MPI_Allreduce(part, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
       if (any(got /= part)) error stop 'other elements were sent'
     end associate
 #elif defined(PARTITIONS)
@@ -27,8 +23,7 @@ program associate_names
     call MPI_Win_create(line, 16_MPI_ADDRESS_KIND, 1, MPI_INFO_NULL, MPI_COMM_SELF, i, error)
 #elif defined(CALLS)
     associate (line => rows(1, irand():irand()))
-      do 10 i = 1, 1
-10    call MPI_Bcast(line, size(line), MPI_INTEGER, 0, MPI_COMM_SELF, error)
+      call MPI_Bcast(line, size(line), MPI_INTEGER, 0, MPI_COMM_SELF, error)
     end associate
 #endif
     call MPI_Get_address(line, address, error)

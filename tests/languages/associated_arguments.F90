@@ -1,17 +1,5 @@
 ! gfortran 12 also ignores the strides of an associate name that can get no descriptor.
-module stations
-  type station
-    integer :: x
-  contains
-    procedure, nopass :: nothing
-  end type
-contains
-  subroutine nothing
-  end subroutine
-end module
-
 program associated_arguments
-  use stations
 #ifdef USE_MPI_F08
   use mpi_f08
   type(MPI_Request), allocatable :: requests(:, :)
@@ -20,7 +8,6 @@ program associated_arguments
   integer, allocatable :: requests(:, :)
 #endif
   integer, allocatable :: table(:, :)
-  type(station), allocatable :: grid(:, :)
   integer :: got(3), sent, rank, size, error
   call MPI_Init(error)
   call MPI_Comm_rank(MPI_COMM_WORLD, rank, error)
@@ -43,13 +30,6 @@ program associated_arguments
     if (any(requests /= MPI_REQUEST_NULL)) error stop 'a request was not waited for'
   end associate
 
-#ifndef USE_MPI_F08
-  grid = reshape([station(1), station(2), station(3), station(4)], [2, 2])
-  associate (row => grid(1, :))
-    call MPI_Allreduce(row, got, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
-    if (any(got(:2) /= [1, 3])) error stop 'a type with bound procedures'
-  end associate
-#endif
   call MPI_Finalize(error)
   print *, 'all is well'
 end program

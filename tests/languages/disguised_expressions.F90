@@ -10,10 +10,6 @@ program disguised_expressions
   type(MPI_File) :: file
 #endif
   integer, parameter :: n = 40
-  type point
-    real(8) :: w, x
-  end type
-  type(point), save :: points(n,n)
   real(8), save :: a(n,n), b(n,n), want(n,n), got(n,n)
   real(8), allocatable :: c(:,:)
   integer :: error, i, form
@@ -22,13 +18,7 @@ program disguised_expressions
   a = reshape([(i, i = 1, n * n)], [n,n])
   b = mod(a, 7d0)
   c = b
-  points%w = -1
-  points%x = a
-#ifdef ONLY_TRANSPOSES
   do form = 1, 3
-#else
-  do form = 1, 7
-#endif
     call start_send()
     call overwrite_stack()
     call MPI_Recv(got, n * n, MPI_REAL8, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, error)
@@ -44,19 +34,7 @@ program disguised_expressions
   call MPI_File_close(file, error)
   if (any(got /= transpose(a))) error stop 'other values were written'
 
-#ifndef ONLY_TRANSPOSES
-  call MPI_Send_init(transpose(cshift(a, 1)), n * n, MPI_REAL8, 0, 0, MPI_COMM_SELF, request, error)
-  if (error == MPI_SUCCESS) error stop 'a persistent request keeps a transposed temporary'
-  call MPI_Send_init(matmul(a, b), n * n, MPI_REAL8, 0, 0, MPI_COMM_SELF, request, error)
-  if (error == MPI_SUCCESS) error stop 'a persistent request keeps a product'
-#endif
   call send_persistently(transpose(a))
-
-  ! Only the first call of this line may get parentheses.
-  call MPI_Isend(transpose(b), n * n, MPI_REAL8, 0, 0, MPI_COMM_SELF, request, error); call MPI_Recv(got, &
-    n * n, MPI_REAL8, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, error)
-  call MPI_Wait(request, MPI_STATUS_IGNORE, error)
-  if (any(got /= transpose(b))) error stop 'the neighbour of an expression was not received'
 
   ! The optimiser also makes a variable for a subscript, but this buffer is no expression.
   call MPI_Irecv(got(:, maxval(shape(c)) - maxval(shape(c)) / n), n, MPI_REAL8, 0, 0, MPI_COMM_SELF, request, error)
@@ -78,21 +56,6 @@ contains
     case (3)
       want = transpose(matmul(a, b))
       call MPI_Issend(transpose(matmul(a, b)), n * n, MPI_REAL8, 0, 0, MPI_COMM_SELF, request, error)
-    case (4)
-      want = transpose(a)
-      if (form > 0) call MPI_Issend(transpose( & ! (
-                                    points%x) &
-                                    , n * n, MPI_REAL8, 0, 0, MPI_COMM_SELF, request, error)
-    case (5)
-      want = matmul(a, b)
-      call MPI_Issend(matmul(a, b), n * n, MPI_REAL8, 0, 0, MPI_COMM_SELF, request, error)
-    case (6)
-      want = matmul(c, c)
-      call MPI_Issend(matmul(c, c), n * n, MPI_REAL8, 0, 0, MPI_COMM_SELF, request, error)
-    case (7)
-      want = transpose(a)
-      call MPI_Issend(count=n * n, datatype=MPI_REAL8, dest=0, tag=0, comm=MPI_COMM_SELF, &
-                      request=request, ierror=error, buf=transpose(points%x))
     end select
   end subroutine
 

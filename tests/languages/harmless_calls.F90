@@ -29,8 +29,8 @@ program harmless_calls
   call MPI_Wait(request, MPI_STATUS_IGNORE, error)
 #elif defined(ONE_ELEMENT)
   associate (none => rows(1, 2:1), one => rows(1, i:i), line => rows(2, :))
-    call MPI_Allreduce(none, got, size(none), MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
-    call MPI_Allreduce(one, got(1), i - 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    call MPI_Allreduce(none, got, 0, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
+    call MPI_Allreduce(one, got(1), 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
     call MPI_Allreduce(line, got(2), 1, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
   end associate
   if (any(got(:2) /= [5, 2])) error stop 'other elements were sent'

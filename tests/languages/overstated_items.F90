@@ -1,10 +1,6 @@
 ! A blocking receive may name more items of a derived datatype than a section with strides holds.
 program overstated_items
-#ifdef MPIF_H
-  include 'mpif.h'
-#else
   use mpi
-#endif
   integer, pointer :: field(:, :)
   integer :: status(MPI_STATUS_SIZE), pair, shifted, items, error, class, n = 6
   call MPI_Init(error)

@@ -13,7 +13,6 @@ module shapes
     integer :: z
   end type
   type(sample), target :: samples(3) = [sample(1, 2, 3), sample(4, 5, 6), sample(7, 8, 9)]
-  type(point), pointer :: places(:)
   integer :: got(4), error
 contains
   subroutine expect(wanted, what)
@@ -26,11 +25,6 @@ contains
   subroutine take_samples(two)
     type(sample) :: two(2)
     got = [two(1)%x, two(1)%y, two(1)%z, two(2)%x]
-  end subroutine
-
-  subroutine take_places(two)
-    type(point) :: two(2)
-    got = [two(1)%x, two(1)%y, two(2)%x, two(2)%y]
   end subroutine
 
   subroutine polymorphic()
@@ -49,37 +43,13 @@ contains
     call expect([1, 2, 3, 4], 'a pointer to it, with no MPI involved')
     call MPI_Allreduce(known, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
     call expect([1, 2, 3, 4], 'a pointer to it')
-#ifdef USE_MPI_F08
-    call MPI_Allreduce(any_points, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
-    call expect([1, 2, 3, 4], 'a polymorphic buffer')
-#endif
-  end subroutine
-
-  subroutine components(second)
-    integer :: second
-    call MPI_Allreduce(places, got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
-    call expect([1, 2, 4, 5], 'a pointer to a component')
-    call MPI_Allreduce(places(:2), got, 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
-    call expect([1, 2, 4, 5], 'its start')
-    call MPI_Allreduce([0, 0, 0, 0], places(second:), 4, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, error)
-    if (any(samples%x /= [1, 0, 0]) .or. any(samples%z /= [3, 6, 9])) error stop 'its end'
-  end subroutine
-
-  subroutine components_in_a_procedure()
-    call take_places(places)
-    call expect([1, 2, 4, 5], 'a pointer to a component, with no MPI involved')
   end subroutine
 end module
 
 program polymorphic_arrays
   use shapes
-  character(32) :: which
   call MPI_Init(error)
-  call get_command_argument(1, which)
-  places => samples%point
-  if (which == 'polymorphic') call polymorphic()
-  if (which == 'components') call components(2)
-  if (which == 'components_in_a_procedure') call components_in_a_procedure()
+  call polymorphic()
   call MPI_Finalize(error)
   print *, 'all is well'
 end program

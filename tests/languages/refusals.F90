@@ -12,7 +12,7 @@ program refusals
   type point
     integer :: x, y
   end type
-  type(point), allocatable, asynchronous :: points(:)
+  type(point), asynchronous :: points(16)
   integer, asynchronous :: halo(0:3, 0:3)
   integer, allocatable, asynchronous :: line(:), absent(:)
   integer :: error, i
@@ -42,7 +42,7 @@ program refusals
   call MPI_Igather(MPI_IN_PLACE, 0, MPI_INTEGER, absent, 0, MPI_INTEGER, 0, MPI_COMM_SELF, request, error)
   if (error /= MPI_SUCCESS) error stop 'an array that is not allocated'
   call MPI_Wait(request, MPI_STATUS_IGNORE, error)
-  deallocate(points, line)
+  deallocate(line)
   call MPI_Finalize(error)
   print *, 'all is well'
 contains

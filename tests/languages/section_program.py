@@ -250,7 +250,7 @@ call MPI_File_open(MPI_COMM_SELF, 'file' // achar(48 + rank), MPI_MODE_CREATE + 
 call MPI_File_set_view(file, 0_8, int, int, 'external32', MPI_INFO_NULL, error)
 allocate(b(32, 32, 32), from(points), into(points), attached(16 * most))
 call MPI_Buffer_attach(attached, 4 * size(attached), error)
-from_view => from(::2)%y; into_view => into(points:1:-2)%y
+from_view => a(3, :, 7); into_view => rows(2, 64:1:-2)
 pattern = [(100000 * rank + i, i = 1, most)]
 call overflow()""")
     lines += [f"call section_{number}()" for number in range(len(SECTIONS))]

@@ -50,6 +50,17 @@ class Fortran(LanguageTest):
         self.assertIn(f"{BUILD}/lib/libmpich.so.12", libraries)
         self.assertIn("all is well", subprocess.check_output([program], env=environment, text=True))
 
+    def test_a_shell_builds_with_the_answers_to_open_mpis_queries(self):
+        compiling, linking = (subprocess.check_output([MPIFORT, f"-showme:{part}"], text=True).strip()
+                              for part in ("compile", "link"))
+        subprocess.run(f"gfortran {compiling} '{HERE}/addresses.f90' {linking} && ./a.out", shell=True,
+                       cwd=self.scratch, check=True)
+
+    def test_mpi_4_1(self):
+        for options in ["-DUSE_MPI_F08"], []:
+            subprocess.run([MPIFORT, *options, HERE / "newer_calls.F90"], cwd=self.scratch, check=True)
+            self.assertIn("all is well", self.run_job(self.scratch / "a.out", ranks=1)["output"])
+
     def test_cmake_finds_both_interfaces(self):
         (self.scratch / "CMakeLists.txt").write_text(
             "cmake_minimum_required(VERSION 3.22)\nproject(User Fortran)\n"
@@ -90,7 +101,8 @@ class Fortran(LanguageTest):
             subprocess.run(["cmake", *arguments], cwd=self.scratch, check=True)
         for name in libraries:
             with self.subTest(name):
-                self.assertIn("all is well", self.run_job(self.scratch / "b" / name, ranks=1)["output"])
+                job = subprocess.run([self.scratch / "b" / name], capture_output=True, text=True, timeout=120)
+                self.assertIn("is a pointer to a component", job.stderr)
 
 
 class CxxBindings(LanguageTest):

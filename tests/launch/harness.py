@@ -92,6 +92,10 @@ class Run:
     def code(self):
         return self.process.wait(PATIENCE)
 
+    def signal_every_process(self, number):
+        """As a scheduler does."""
+        processes.send_signal([self.pid, *processes.descendants(self.pid)], number)
+
     def lines(self, prefix=""):
         return sorted(line for line in self.out.splitlines() if line.startswith(prefix))
 
@@ -135,6 +139,9 @@ class LaunchTest(unittest.TestCase):
 
     def start_command(self, *command, env=None, **streams):
         inherited = {k: v for k, v in os.environ.items() if not k.startswith("SLUICE_")}
+        inherited["SLUICE_SSH"] = "false"  # only ssh_hosts.py has hosts to log in to
+        if not any("subject" in str(word) for word in command):
+            inherited["SLUICE_NO_MPI"] = "1"
         environment = {**inherited, "LAUNCH_TEST_TAG": self.tag, **(env or {})}
         if command[0] == HYDRA[0]:
             # It passes the end of its input on, and dies of SIGPIPE if the ranks have ended by then.
@@ -148,7 +155,7 @@ class LaunchTest(unittest.TestCase):
     def start_node(self, node, nodes, port, *arguments, secret=SECRET, host="127.0.0.1", under=()):
         return self.start_command(*under, SLUICE, "run", "--nodes", nodes, "--node-id", node,
                                   "--join", f"{host}:{port}", *arguments,
-                                  env={"SLUICE_SECRET": secret})
+                                  env={"SLUICE_SECRET": secret, "SLUICE_JOB_NAME": "test"})
 
     def start_nodes(self, nodes, *arguments):
         port = free_port()

@@ -8,7 +8,7 @@ from job_test import HYDRA, SLUICE
 
 CLOSING_WRAPPER = (sys.executable, "-c", "import subprocess, sys; sys.exit(subprocess.call(sys.argv[1:]))")
 CONTAINER = ("unshare", "--map-root-user", "--pid", "--fork", "--mount-proc")
-SLUICE_RUN = (SLUICE, "run")
+SLUICE_RUN = (SLUICE, "run", "--no-mpi")
 # Two of them that start together may trip over each other's folders, unless each has its own.
 MPIRUN = ("sh", "-c", 'TMPDIR=$(mktemp -d -p .) exec "$@"', "sh", "mpirun.openmpi",
           "--allow-run-as-root", "--oversubscribe", "--bind-to", "none",

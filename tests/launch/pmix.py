@@ -25,11 +25,11 @@ class Pmix(hosted.Hosted):
         wait_until(lambda: not self.processes(), "the job to end")
         self.assertLess(time.monotonic() - began, 30)
 
-    def test_nothing_of_pmix_stays_with_a_running_job(self):
+    def test_only_one_bridge_for_each_agent_stays_with_a_running_job(self):
         run = self.job("abab", "until", "stop")
         for pid, _ in run.wait_ready(4).values():
             self.assertNotIn("libpmix", Path(f"/proc/{pid}/maps").read_text())
-        wait_until(lambda: "sluice-pmix" not in self.processes().values(), "the bridges to end")
+        wait_until(lambda: list(self.processes().values()).count("sluice-pmix") == 2, "the others to end")
         (self.directory / "stop").touch()
         self.assert_sums([run], 4)
 

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "shm/packet_ring.h"
+#include "shm/segment.h"
 
 namespace {
 
@@ -43,7 +43,8 @@ class Scribbler {
     if (target == "before") spoil({segment.data() - 8, 8});
     if (target == "after") spoil({segment.data() + segment.size(), 8});
     if (target == "agent") spoil(boards.subspan(random_() % 48 * 8, 8));
-    if (target == "boards") spoil(boards.subspan(page + random_() % 16 * 2 * kCacheLine, 1024));
+    if (target == "boards")
+      spoil_boards(boards.subspan((sizeof(sluice::shm::AgentBoard) / page + 1) * page));
     for (std::size_t index = 0; index < rings_; ++index) {
       unsigned char* ring = boards.data() + boards.size() + index * sizeof(PacketRing);
       if (target == "counters") spoil({ring + std::array{0, 4, 8, 128, 132}[seed_ % 5], 4});
@@ -55,6 +56,16 @@ class Scribbler {
   }
 
  private:
+  // It passes over the lanes' spots, which would otherwise take nearly every hit.
+  void spoil_boards(Span writable) {
+    using sluice::shm::MachineBoard;
+    const std::size_t begin = random_() % 16 * 2 * kCacheLine;
+    const std::size_t end = begin + 1024;
+    const std::size_t split = std::clamp(offsetof(MachineBoard, lane_spots), begin, end);
+    if (begin < split) spoil(writable.subspan(begin, split - begin));
+    if (split < end) spoil(writable.subspan(split + sizeof(MachineBoard::lane_spots), end - split));
+  }
+
   [[gnu::no_sanitize("address", "thread")]] void spoil(Span place) {
     volatile unsigned char* bytes = place.data();
     if (how_ == 0) bytes[0] = bytes[0] ^ 1;

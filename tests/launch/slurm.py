@@ -82,10 +82,10 @@ class SlurmTest(LaunchTest):
         network.run("scancel", "--user=root")
         wait_until(lambda: not network.run("squeue", "-h"), "Slurm's own processes to end")
 
-    def instead_of_further_steps(self, commands):
-        """The variables for an srun that starts only the job itself."""
+    def with_one_step_only(self):
+        """The variables for an srun that works once, as under MaxStepCount=1."""
         srun = self.directory / "srun"
-        srun.write_text(f'#!/bin/sh\ncase "$*" in *--job-name=sluice-*) {commands} ;; esac\n'
+        srun.write_text(f'#!/bin/sh\nmkdir {self.directory}/step || exit\n'
                         f'exec {shutil.which("srun")} "$@"\n')
         srun.chmod(0o755)
         return {"PATH": f"{self.directory}:{os.environ['PATH']}"}

@@ -127,12 +127,17 @@ static void pass_large_messages(void) {
   for (int came_by_tcp = 0; !came_by_tcp && rounds < 100; ++rounds) {
     if (rounds > 1) sleep(1);
     const long long earlier = bytes_received_by_tcp();
+    MPI_Barrier(MPI_COMM_WORLD); /* or else a peer's push could come before that count */
     pass_large_message();
     came_by_tcp = bytes_received_by_tcp() - earlier >= 2 << 20;
     MPI_Allreduce(MPI_IN_PLACE, &came_by_tcp, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
   }
   if (rank == 0) printf("rounds %d\n", rounds);
   if (longest_round > 0.9) printf("stalled %d\n", rank);
+}
+
+static void pass_many_barriers(void) {
+  for (int i = 0; i < 5000; ++i) MPI_Barrier(MPI_COMM_WORLD);
 }
 
 static void overflow_rank_zero(void) {
@@ -304,6 +309,7 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "place") == 0) print_place();
   if (strcmp(mode, "application") == 0) print_application(argv[2]);
   if (strcmp(mode, "large") == 0) pass_large_messages();
+  if (strcmp(mode, "barriers") == 0) pass_many_barriers();
   if (strcmp(mode, "overflow") == 0) overflow_rank_zero();
   if (strcmp(mode, "survive") == 0) survive(argv[2]);
   if (strcmp(mode, "stubborn") == 0) be_stubborn();

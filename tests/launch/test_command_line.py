@@ -84,7 +84,7 @@ class Mpiexec(LaunchTest):
         self.assertEqual(run.out, "123\n/usr\n")
 
     def test_what_it_cannot_do_is_refused(self):
-        for line, word in [("-hosts a,b true", "--join"), ("true :", "':'"), ("-np", "value")]:
+        for line, word in [("-hosts a,b true", "cannot start"), ("true :", "':'"), ("-np", "value")]:
             self.assert_refused(self.start_command(BUILD / "bin/mpiexec", *line.split()), word)
 
 

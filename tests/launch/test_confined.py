@@ -33,7 +33,7 @@ class Confined(WatchedTest):
         if subprocess.run([*WITHOUT_PROC, "true"]).returncode != 0:
             self.skipTest("this user cannot make mount namespaces")
         self.assert_finished(self.start_watched(*WITHOUT_PROC, BUILD / "tests" / "slow_clock", 24,
-                                                options=("--local-nodes", 2, "--shortcuts", "off")))
+                                                options=("--local-nodes", 2, "--lanes", "off")))
 
     def test_a_job_that_runs_under_one_limit_runs_under_every_higher_one(self):
         runs = {mib: self.start_watched("prlimit", f"--as={mib << 20}", WATCHED, "allocate", 100,

@@ -91,7 +91,7 @@ class LongCoreDump(CrashTest):
             (["--local-nodes", 2], '"$@"; sleep 600'), ("hydra", 'exec "$@"')))]
         time.sleep(5)
         for run, victim, folder, disk in dumps:
-            self.assertTrue(processes.is_alive(victim))
+            self.assertTrue(processes.is_alive(victim), run.process.args)
             self.assertIsNone(run.process.poll())
             disk.release()
             self.assert_fatal(run, "SIGQUIT")

@@ -24,6 +24,13 @@ class ExitCodes(LaunchTest):
                 self.assertEqual([(run.code, run.err) for run in runs], [(255, "")] * len(runs))
                 self.assertEqual(sum(len(run.lines("saved")) for run in runs), 2)
 
+    def test_ranks_that_never_call_mpi_init_need_no_mpi(self):
+        strict = {"SLUICE_NO_MPI": ""}
+        self.assert_fatal(self.start("-n", 2, "true", env=strict), "without calling MPI_Init", "--no-mpi", code=1)
+        self.assert_succeeds(self.start("-n", 2, "--no-mpi", "true", env=strict),
+                             self.start("-n", 1, "true", env=strict),
+                             self.start_command(SLUICE.with_name("mpiexec"), "-n", 2, "true", env=strict))
+
     def test_abort_gives_its_code(self):
         for runs in self.each_form(6, subject(), "abort", 42):
             for run in runs:

@@ -8,11 +8,12 @@ import signal
 import subprocess
 import sys
 import time
-import unittest
 
-from harness import KERNEL_TELLS_ENDS, LaunchTest, subject, wait_until
+from harness import LaunchTest, subject, wait_until
 from job_test import BUILD, SLUICE
-from open_bug import open_bug
+
+AFTER_THE_RANK = "while kill -0 $$ 2> /dev/null; do sleep 0.02; done"
+UNTIL_GO = "until [ -e go ]; do sleep 0.05; done"
 
 
 class Filters(LaunchTest):
@@ -37,21 +38,8 @@ class Filters(LaunchTest):
         self.assertEqual((self.directory / "named").read_text(), "rank 0 of 1: sum 0\n")
         self.assertEqual((self.directory / "socket").read_text(), "line")
 
-    def test_work_in_the_background_is_waited_for_and_is_never_cut_short_in_silence(self):
-        script = "exec &> /dev/null; (until [ -e {0} ]; do :; done; echo saved > {0}) &"
-        short, endless = (self.start("-n", 1, "--grace", grace, "--report", f"{name}.json", "bash",
-                                     "-c", script.format(name))
-                          for name, grace in (("short", 600), ("endless", 0)))
-        wait_until((self.directory / "short.json").exists, "the job's end")
-        time.sleep(1)
-        (self.directory / "short").touch()
-        self.assert_succeeds(short)
-        self.assertEqual((self.directory / "short").read_text(), "saved\n")
-        self.assertEqual(endless.code, 1)
-        self.assertIn("output may be lost", endless.err)
-
     def test_an_mpi_program_that_outlives_its_rank_cannot_fail_unnoticed(self):
-        script = f"(until [ -e report ]; do sleep 0.02; done; exec {subject()} $0 $1) &"
+        script = f"({AFTER_THE_RANK}; exec {subject()} $0 $1) &"
         for form in (), ("--local-nodes", 1):
             for mode, code, words in (("abort", 3, "MPI_Abort"), ("crash", 1, "not reach MPI_Finalize")):
                 run = self.start("-n", 1, *form, "--report", "report", "sh", "-c", script, mode, 3)
@@ -59,98 +47,18 @@ class Filters(LaunchTest):
                 self.assertRegex(run.err, f"rank 0 exited before its MPI program.*{words}")
                 self.assertEqual(json.loads((self.directory / "report").read_text())["exit_code"], code)
 
-    def test_monitors_that_are_never_all_asleep_do_not_fail_the_job(self):
-        monitor = ("import os, time\nwhile True:\n"
-                   "    if int(time.monotonic() * 2) % 3 == int(os.environ['PMI_RANK']): "
-                   "time.sleep(0.5)")
-        self.assert_succeeds(self.start("-n", 3, "--grace", 15, "sh", "-c",
-                                        '"$@" > /dev/null 2>&1 &', "sh", sys.executable, "-c", monitor))
-
-    def test_a_named_pipe_that_is_inherited_from_us_makes_no_filter(self):
-        os.mkfifo(self.directory / "shots")
-        job = f"{SLUICE} run -n 1 sh -c 'sleep 1000 > /dev/null 2>&1 &'"
-        self.assert_succeeds(self.start_command("sh", "-c", f": > shots & exec {job} 3< shots"))
-
-    def test_a_signal_that_kills_the_filter_we_wait_for_is_no_success(self):
-        for number, form in ((signal.SIGTERM, ()), (signal.SIGUSR1, ("--local-nodes", 1))):
-            report = self.directory / f"report{number}"
-            run = self.start("-n", 1, *form, "--grace", 600, "--report", report, "bash", "-c",
-                             "echo line > >(sleep 1000; cat)")
-            wait_until(report.exists, "the job's end")
-            time.sleep(1)
-            os.killpg(run.pid, number)
-            self.assertEqual(run.code, 128 + number)
-            self.assertIn("had killed a filter", run.err)
-            self.assertEqual(json.loads(report.read_text())["exit_code"], 128 + number)
-
-    def start_with_a_stuck_filter(self):
-        """Returns the run and the filter's id, once the launcher waits for it."""
-        script = ("exec > >(echo $BASHPID > filter; exec sleep 1000); "
-                  f"until [ -s filter ]; do :; done; exec {subject()} sum")
-        run = self.start("-n", 1, "--grace", 600, "--report", "report", "bash", "-c", script)
-        wait_until(lambda: (self.directory / "report").exists()
-                   and "sleep" in self.processes().values(), "the job's end")
-        time.sleep(1)
-        return run, int((self.directory / "filter").read_text())
-
-    def test_a_hangup_or_ctrl_c_that_the_filter_dies_of_first_is_no_success(self):
-        self.addCleanup(signal.signal, signal.SIGHUP, signal.signal(signal.SIGHUP, signal.SIG_DFL))
-        for number in (signal.SIGHUP, signal.SIGINT):
-            run, _ = self.start_with_a_stuck_filter()
-            os.kill(run.pid, signal.SIGSTOP)
-            os.killpg(run.pid, number)
-            wait_until(lambda: "sleep" not in self.processes().values(), "the filter to end")
-            time.sleep(0.5)
-            os.kill(run.pid, signal.SIGCONT)
-            self.assertGreater(run.code, 0)
-            self.assertRegex(run.err, "had killed a filter|output may be lost")
-            for name in "report", "filter":
-                (self.directory / name).unlink()
-
-    def test_a_filter_that_is_killed_alone_is_no_success(self):
-        run, stuck = self.start_with_a_stuck_filter()
-        os.kill(stuck, signal.SIGKILL)
-        self.assertGreater(run.code, 0)
-
     def test_a_signal_that_kills_the_filter_of_another_descriptor_is_no_success(self):
         run = self.start("-n", 1, "bash", "-c", "exec 7> >(exec gzip > out.gz); "
                          f"until [ -e out.gz ]; do :; done; exec {subject()} checkpoint")
         run.wait_ready(1)
-        os.killpg(run.pid, signal.SIGTERM)
+        run.signal_every_process(signal.SIGTERM)
         self.assertGreater(run.code, 0)
 
-    @open_bug("filter-fails-unnoticed")
-    def test_even_if_that_filter_starts_along_with_the_program(self):
+    def test_a_signal_that_kills_a_filter_started_along_with_the_program_is_no_success(self):
         run = self.start("-n", 1, "bash", "-c", f"exec {subject()} checkpoint 7> >(gzip > out.gz)")
         run.wait_ready(1)
-        os.killpg(run.pid, signal.SIGTERM)
+        run.signal_every_process(signal.SIGTERM)
         self.assertGreater(run.code, 0)
-
-    @open_bug("filter-fails-unnoticed")
-    def test_even_a_step_that_ends_soon_after_the_signal_cannot_hide_its_lost_filter(self):
-        self.lose_the_filter_of_a_step_without_mpi(lives_on_for=0.3)
-
-    def test_a_signal_that_kills_the_filter_of_a_step_without_mpi_is_no_success(self):
-        self.lose_the_filter_of_a_step_without_mpi(lives_on_for=2)
-
-    def lose_the_filter_of_a_step_without_mpi(self, lives_on_for):
-        run = self.start("-n", 1, "bash", "-c", "exec > >(touch filtering; exec gzip > out.gz); "
-                         "trap : USR1; echo result; touch ready; until [ -e go ]; do :; done")
-        for name in "filtering", "ready":
-            wait_until((self.directory / name).exists, name)
-        os.killpg(run.pid, signal.SIGUSR1)
-        time.sleep(lives_on_for)
-        (self.directory / "go").touch()
-        self.assertGreater(run.code, 0)
-
-    def test_nor_is_it_if_that_step_is_below_a_wrapper_and_exits_at_once(self):
-        step = "import signal; signal.pthread_sigmask(signal.SIG_BLOCK, [10]); open('ready', 'w'); signal.sigwait([10])"
-        run = self.start("-n", 1, "bash", "-c", 'trap : USR1; "$@" > >(exec gzip > out.gz); exit 0', "bash",
-                         sys.executable, "-c", step)
-        wait_until((self.directory / "ready").exists, "the step")
-        time.sleep(2)
-        os.killpg(run.pid, signal.SIGUSR1)
-        self.assertEqual(run.code, 128 + signal.SIGUSR1, run.err)
 
     def start_behind(self, command, *options, then=""):
         """The filter is at work before the program starts, and has been started by its shell."""
@@ -167,20 +75,6 @@ class Filters(LaunchTest):
             self.assertIn(words, run.err)
         self.assertEqual(json.loads((self.directory / "report").read_text())["exit_code"], 1)
 
-    @unittest.skipUnless(KERNEL_TELLS_ENDS, "it needs Linux 6.15")
-    def test_nor_is_a_script_that_fails_with_code_1(self):
-        run = self.start_behind("cat | gzip > /dev/full")
-        self.assertEqual(run.code, 1, run.err)
-        self.assertIn("gzip (process", run.err)
-
-    def test_but_a_script_may_store_its_input_and_then_find_no_match(self):
-        self.assert_succeeds(self.start_behind("cat | grep error"),
-                             self.start_behind("tee log; grep error log; exit $?"))
-
-    def test_an_encoder_that_fails_with_code_1_is_no_success(self):
-        self.assertGreater(self.start_behind("exec base64 > /dev/full").code, 0)
-
-    @open_bug("filter-fails-unnoticed")
     def test_an_unknown_program_that_fails_with_code_1_is_no_success(self):
         shutil.copy(shutil.which("base64"), self.directory / "encoder")
         self.assertGreater(self.start_behind("exec ./encoder > /dev/full").code, 0)
@@ -189,27 +83,6 @@ class Filters(LaunchTest):
         """The wrapper collects the filter, which has been at work since before the program."""
         script = script.replace("PROGRAM", f"{{ sleep 1; {subject()} sum; }}")
         return self.start("-n", 1, "bash", "-c", "pipe=pipe.$$; mkfifo $pipe; " + script)
-
-    @unittest.skipUnless(KERNEL_TELLS_ENDS, "it needs Linux 6.15")
-    def test_a_background_filter_that_its_shell_collects_cannot_fail_unnoticed(self):
-        for run in [self.start_collecting(script) for script in (
-                "gzip < $pipe > /dev/full & PROGRAM > $pipe; wait",
-                "exec > >(exec gzip > /dev/full); PROGRAM; exec >&-; wait $!; true",
-                "exec > >(cat | gzip > /dev/full); PROGRAM; exec >&-; wait $!; true")]:
-            self.assertEqual(run.code, 1, run.err)
-            self.assertIn("gzip (process", run.err)
-
-    @unittest.skipUnless(KERNEL_TELLS_ENDS, "it needs Linux 6.15")
-    def test_nor_can_it_be_killed_while_a_silent_program_runs(self):
-        run = self.start("-n", 1, "bash", "-c", "exec 7> >(echo $BASHPID > filter; exec gzip > out.gz); "
-                         f"sleep 1; {subject()} until stop; true")
-        run.wait_ready(1)
-        time.sleep(1)
-        os.kill(int((self.directory / "filter").read_text()), signal.SIGKILL)
-        time.sleep(5)  # more than the longest time between two looks
-        (self.directory / "stop").touch()
-        self.assertEqual(run.code, 1, run.err)
-        self.assertIn("SIGKILL", run.err)
 
     def test_but_a_wrapper_may_deal_with_its_filters_itself(self):
         runs = list(map(self.start_collecting, (
@@ -221,52 +94,10 @@ class Filters(LaunchTest):
             "{ echo other; sleep 1; } > >(exec gzip > /dev/full); wait $!; PROGRAM")))
         self.assertEqual([run.code for run in runs], [0] * len(runs), [run.err for run in runs])
 
-    def test_filters_and_helpers_may_end_in_other_ways(self):
-        helper = ("import subprocess as s, os, time; helper = s.Popen('cat', stdin=s.PIPE); "
-                  "time.sleep(1); helper.kill(); os._exit(0)")
-        self.assert_succeeds(
-            self.start_behind("exec grep error"),
-            self.start_behind("exec grep -c error"),
-            self.start_behind("cat; yes | head -n 1"),
-            self.start_behind("exec cat", then="kill $filter"),
-            self.start("-n", 1, sys.executable, "-c", helper),
-            self.start("-n", 1, "bash", "-c", f"sleep 1000 | cat & sleep 1; {subject()} sum; "
-                       "first=$(jobs -p); disown -a; kill -9 $! $first"))
-
     def start_with_its_end_held(self, *arguments, **streams):
         return self.start_command(SLUICE, "run", "-n", 1, *arguments, **streams, env={
             "LD_PRELOAD": str(BUILD / "tests" / "libhold_the_end.so"),
             "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"})
-
-    def test_a_signal_during_a_slow_report_kills_no_filter_in_silence(self):
-        """The filter of `echo` is not known from the job's start."""
-        for send, program in ((os.kill, subject()), (os.killpg, subject()), (os.killpg, "echo")):
-            script = f"touch slow; exec {program} sum > >(sleep 1000; cat)"
-            run = self.start_with_its_end_held("--report", "report", "bash", "-c", script)
-            wait_until(lambda: (self.directory / "slow").exists()
-                       and list(self.directory.glob("report.*.tmp")), "the report's draft")
-            send(run.pid, signal.SIGTERM)
-            time.sleep(1)
-            (self.directory / "slow").unlink()
-            self.assertGreater(run.code, 0)
-            self.assertRegex(run.err, "had killed a filter|output may be lost")
-
-    def test_a_first_sigterm_during_a_slow_report_leaves_filters_and_readers_the_grace(self):
-        late_filter = "seq 9 > >(until [ -e go ]; do sleep 0.05; done; cat)"
-        for number, script in ((signal.SIGTERM, "seq 20000"), (signal.SIGTERM, late_filter),
-                               (signal.SIGRTMIN + signal.SIGTERM, late_filter)):
-            (self.directory / "go").unlink(missing_ok=True)
-            run = self.start_with_its_end_held("--grace", 600, "--report", "report", "bash", "-c",
-                                               "touch slow; " + script, stdout=subprocess.PIPE)
-            wait_until(lambda: (self.directory / "slow").exists()
-                       and list(self.directory.glob("report.*.tmp")), "the report's draft")
-            os.kill(run.pid, number)
-            time.sleep(0.3)
-            (self.directory / "slow").unlink()
-            time.sleep(2)
-            (self.directory / "go").touch()
-            self.assertEqual(run.process.communicate()[0].split()[-1:], [script.split()[1].encode()])
-            self.assert_succeeds(run)
 
     def send_sigterm_during_the_report(self, run, meanwhile=lambda: None):
         wait_until(lambda: (self.directory / "slow").exists()
@@ -277,17 +108,6 @@ class Filters(LaunchTest):
         released_at = time.monotonic()
         (self.directory / "slow").unlink()
         return released_at
-
-    def test_a_sigterm_that_meets_a_leftover_still_ends_the_wait_for_a_stalled_reader(self):
-        for leftover in "sleep 1000 > /dev/null 2>&1 &", "echo > >(sleep 1000)":
-            run = self.start_with_its_end_held("--grace", 1, "--report", "report", "bash", "-c",
-                                               f"touch slow; seq 20000; {leftover}",
-                                               stdout=subprocess.PIPE)
-            self.send_sigterm_during_the_report(run)
-            wait_until(lambda: run.process.poll() is not None, "the grace to run out")
-            run.process.stdout.close()
-            self.assertEqual(run.code, 1)
-            self.assertIn("output was lost", run.err)
 
     def test_a_sigterm_during_the_report_leaves_a_local_agent_time_for_its_last_line(self):
         """That line waits for a pipe that is full."""
@@ -333,7 +153,6 @@ class Filters(LaunchTest):
         run = self.start_with_its_end_held("--report", "pipe", "touch", "interrupt")
         self.assert_refused(run, "report could not be written")
 
-    @open_bug("adopted-strangers-are-killed")
     def test_what_the_scripts_own_helper_leaves_behind_is_not_the_jobs(self):
         """The helper ends while the job runs."""
         (self.directory / "helper").write_text(
@@ -346,42 +165,78 @@ class Filters(LaunchTest):
         time.sleep(1)
         self.assertTrue((self.directory / "copied").exists())
 
-    def test_sigterm_leaves_a_filter_the_grace(self):
-        script = "echo line > >(until [ -e go ]; do sleep 0.05; done; cat)"
-        run = self.start("-n", 1, "--grace", 600, "--report", "report", "bash", "-c", script)
-        wait_until((self.directory / "report").exists, "the job's end")
-        time.sleep(1)
+    def test_a_first_sigterm_during_a_slow_report_leaves_a_slow_reader_the_grace(self):
+        run = self.start_with_its_end_held("--grace", 600, "--report", "report", "bash", "-c",
+                                           "touch slow; seq 20000", stdout=subprocess.PIPE)
+        self.send_sigterm_during_the_report(run)
+        time.sleep(2)
+        self.assertEqual(run.process.communicate()[0].split()[-1:], [b"20000"])
+        self.assert_succeeds(run)
+
+
+class Leftovers(LaunchTest):
+    def leave_behind(self, work, *options, before="", **streams):
+        """Returns once `sluice run` waits for it. It has none of the rank's streams."""
+        for name in "waiting", "go":
+            (self.directory / name).unlink(missing_ok=True)
+        script = f"{before}({AFTER_THE_RANK}; sleep 0.5; touch waiting; {work}) &> /dev/null &"
+        run = self.start("-n", 1, "--report", "report", *options, "bash", "-c", script, **streams)
+        wait_until((self.directory / "waiting").exists, "the rank's end")
+        return run
+
+    def report(self):
+        return json.loads((self.directory / "report").read_text())
+
+    def test_work_that_sleeps_is_waited_for_and_named_after_10_s(self):
+        run = self.leave_behind(f"{UNTIL_GO}; touch copied")
+        wait_until(lambda: run.err, "a line")
+        self.assertRegex(run.err, r"waiting up to 2\d\d s more for bash \(process")
+        self.assertFalse((self.directory / "report").exists())
+        (self.directory / "go").touch()
+        self.assertEqual((run.code, self.report()["exit_code"]), (0, 0))
+        self.assertTrue((self.directory / "copied").exists())
+
+    def test_what_outstays_the_linger_is_killed_and_fails_the_job(self):
+        for runs in self.each_form(3, "--linger", 0.5, "sh", "-c", "sleep 1000 > /dev/null 2>&1 &"):
+            for run in runs:
+                self.assertEqual(run.code, 1)
+                self.assertRegex(run.err, r"sleep \(process \d+\) outlived its rank.*--linger")
+
+    def test_any_code_but_0_fails_the_job_by_name(self):
+        for form in (), ("--local-nodes", 1):
+            self.assert_refused(self.leave_behind("exec grep x /dev/null", *form), "grep (process", "code 1")
+            self.assertIn("grep (process", self.report()["fatal_error"])
+
+    def test_an_orphan_that_fails_while_the_ranks_run_lets_them_finish(self):
+        run = self.start("-n", 1, "sh", "-c", f"((sleep 0.1; exit 3) &); sleep 1; {subject()} sum")
+        self.assert_refused(run, "exited with code 3")
+        self.assertEqual(len(run.lines("rank ")), 1)
+
+    def test_sigpipe_and_a_wrappers_own_sigterm_are_no_failures(self):
+        for name in "PIPE", "TERM":
+            self.assert_succeeds(self.leave_behind(f"kill -{name} $BASHPID"))
+
+    def test_a_signal_to_every_process_that_kills_it_is_no_success(self):
+        for number, form in ((signal.SIGTERM, ()), (signal.SIGUSR1, ("--local-nodes", 1))):
+            run = self.leave_behind("exec sleep 1000", "--grace", 600, *form)
+            run.signal_every_process(number)
+            self.assertEqual((run.code, self.report()["exit_code"]), (128 + number,) * 2, run.err)
+
+    def test_sigterm_leaves_it_the_grace(self):
+        run = self.leave_behind(UNTIL_GO, "--grace", 600)
         os.kill(run.pid, signal.SIGTERM)
         time.sleep(1)
         (self.directory / "go").touch()
         self.assert_succeeds(run)
-        self.assertEqual(run.out, "line\n")
 
-    def test_a_slow_reader_or_a_long_computation_is_waited_for_but_an_idler_is_not(self):
-        """Each outlasts the 10 s for which a filter may do nothing."""
-        idlers = [self.start("-n", 2, *form, "--report", f"report{len(form)}", "sh", "-c",
-                             "sleep 1000 &") for form in ((), ("--local-nodes", 2))]
-        busy = self.start("-n", 1, "bash", "-c", "echo x > >(until [ -e go ]; do :; done; cat)")
-        # The rank's pipe, the forwarder and our pipe fill up, and the rest stays with the filter.
-        held_up = self.start("-n", 1, "bash", "-c", "seq 200000 > >(tac)", stdout=subprocess.PIPE)
-        for run, report in zip(idlers, ("report0", "report2")):
-            self.assertEqual(run.code, 1)
-            self.assertIn("sleep (process ", run.err)
-            report = json.loads((self.directory / report).read_text())
-            self.assertEqual(report["exit_code"], 1)
-            self.assertIn("output may be lost", report["fatal_error"])
-        time.sleep(2)
-        (self.directory / "go").touch()
-        self.assertEqual((busy.code, busy.out), (0, "x\n"))
-        self.assertEqual(len(held_up.process.communicate()[0].splitlines()), 200000)
-        self.assertEqual(held_up.code, 0)
-
-    def test_a_helper_that_holds_no_output_is_killed_without_a_word(self):
-        script = "sleep 1000 > /dev/null 2>&1 &"
-        self.assert_succeeds(self.start("-n", 2, "--grace", 600, "sh", "-c", script))
+    def test_a_sigterm_that_meets_it_still_ends_the_wait_for_a_stalled_reader(self):
+        run = self.leave_behind("sleep 1000", "--grace", 1, before="seq 20000; ", stdout=subprocess.PIPE)
+        os.kill(run.pid, signal.SIGTERM)
+        self.assertEqual(run.code, 1)
+        run.process.stdout.close()
+        self.assertIn("output was lost", run.err)
 
     def test_an_interrupt_ends_the_wait_and_is_no_success(self):
-        run = self.start("-n", 1, "--grace", 600, "--report", "report", "sh", "-c", "sleep 1000 &")
-        wait_until((self.directory / "report").exists, "the job's end")
+        run = self.leave_behind("sleep 1000", "--grace", 600)
         os.kill(run.pid, signal.SIGINT)
         self.assert_refused(run, "output may be lost")

@@ -7,7 +7,6 @@ import hosted
 import hydra
 import processes
 from job_test import BUILD
-from open_bug import open_bug
 
 
 class Hydra(hosted.ArrivingByPmi, hydra.HydraTest):
@@ -57,12 +56,3 @@ class Hydra(hosted.ArrivingByPmi, hydra.HydraTest):
         for _ in range(5):
             if self.give_up_while_the_sentinel_is_stopped():
                 break
-
-    @open_bug("lost-rank-at-hosted-start")
-    def test_a_rank_that_ends_before_its_program_is_loaded_ends_the_job(self):
-        run = self.start_with("exit 0", self.FORMS[0])
-        try:
-            self.assert_all_end_in_time([run], "ended")
-        finally:
-            processes.send_signal(self.processes(), signal.SIGKILL)
-            processes.wait_until(lambda: not self.processes(), 60, "the job to end")

@@ -6,7 +6,6 @@ import hosted
 import hydra
 from harness import wait_until
 from job_test import BUILD, SANITIZED
-from open_bug import open_bug
 
 
 class Hydra(hosted.EndingWithGrace, hydra.HydraTest):
@@ -35,6 +34,5 @@ class Hydra(hosted.EndingWithGrace, hydra.HydraTest):
         self.assert_fails(self.in_python(leave(0)))
         self.assertEqual(self.in_python(f"mpi.MPI_Finalize(); {leave(5)}").code, 5)
 
-    @open_bug("all-ranks-vanish-with-0")
     def test_ranks_that_all_vanish_with_0_cannot_hide_a_failure(self):
         self.assert_fails(self.job("a", "quit"))

@@ -9,7 +9,6 @@ import network
 import processes
 from harness import LaunchTest, subject
 from job_test import HYDRA
-from open_bug import open_bug
 
 MACHINES = range(3)
 MESSAGES = 50 * 8000  # the bytes that `subject overflow` sends from each rank to rank 0
@@ -77,18 +76,35 @@ class Interfaces(LaunchTest):
         for run in self.join(network.address(0), "--interface", "ib0", "--join-timeout", 10):
             self.assert_fatal(run, "machine 1 (", "machine 2 (", "could not be reached")
 
-    @open_bug("lost-before-links-on-another-network")
-    def test_a_machine_that_is_lost_before_its_first_link_is_named_in_time(self):
+    def hold_the_start_up(self):
+        """Returns the machines once the join is over. Machine 2's links cannot come up."""
         network.run("ip", "link", "set", "cable2", "nomaster")
-        *survivors, victim = self.join(network.address(0), "--interface", "ib0")
-        processes.wait_until(
-            lambda: "subject" in map(self.processes().get, processes.descendants(victim.pid)),
-            30, "the join to end")
-        os.kill(victim.pid, signal.SIGKILL)
+        runs = self.join(network.address(0), "--interface", "ib0")
+        processes.wait_until(lambda: list(self.processes().values()).count("subject") == len(runs),
+                             30, "the join to end")
+        return runs
+
+    def lose_before_the_links_are_up(self, machine):
+        survivors = self.hold_the_start_up()
+        os.kill(survivors.pop(machine).pid, signal.SIGKILL)
         try:
-            processes.wait_until(lambda: all("job-fatal" in run.err for run in survivors),
+            processes.wait_until(lambda: all(f"job-fatal error: machine {machine} " in run.err for run in survivors),
                                  30, "the survivors' error", every=0.2)
         finally:
-            while left := self.processes():
-                processes.send_signal(left, signal.SIGKILL)
-                time.sleep(0.1)
+            self.kill_what_is_left()
+
+    def test_a_machine_that_is_lost_before_its_first_link_is_named_in_time(self):
+        self.lose_before_the_links_are_up(2)
+
+    def test_a_machine_without_links_learns_in_time_that_machine_zero_is_lost(self):
+        self.lose_before_the_links_are_up(0)
+
+    def test_a_slow_start_survives_two_short_cuts_of_the_joins_network(self):
+        runs = self.hold_the_start_up()
+        time.sleep(7)
+        for _ in range(2):
+            self.network.cut([2], 9.5)
+            time.sleep(9.6)
+        time.sleep(7)
+        network.run("ip", "link", "set", "cable2", "master", "fabric")
+        self.assertEqual([run.code for run in runs], [0] * 3, runs[0].err)

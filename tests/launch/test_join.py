@@ -11,7 +11,6 @@ import time
 
 from harness import SECRET, LaunchTest, subject, wait_until
 from job_test import SLUICE, free_port
-from open_bug import open_bug
 
 GREETING_BYTES, TAG_BYTES = 40, 16
 # The generator of ristretto255, to get a stranger past the check of its greeting.
@@ -92,6 +91,14 @@ class Joining(JoinTest):
         from_file = self.node(1, "--secret-file", "secret", nodes=2, secret="overridden")
         self.assert_sums([self.node(0, nodes=2), from_file], 6)
 
+    def test_blanks_line_ends_and_byte_order_marks_do_not_count(self):
+        for form in ("{}\n", "{}\r", " {} \n", "\ufeff{}\r\n"):
+            (self.directory / "secret").write_bytes(form.format(SECRET).encode())
+            variables = [f"SLUICE_{name}={form.format(value)}"
+                         for name, value in (("JOB_NAME", "test"), ("POOL", "64M"), ("SECRET_FILE", "secret"))]
+            self.assert_sums([self.node(0), self.node(1, secret=form.format(SECRET)),
+                              self.node(2, secret="overridden", under=("env", *variables))], 6)
+
     def test_a_port_can_be_used_again_at_once(self):
         for _ in range(3):
             self.assert_sums([self.node(node) for node in range(3)], 6)
@@ -124,7 +131,6 @@ class Joining(JoinTest):
         self.assert_sums([self.node(0, nodes=2), self.node(1, nodes=2, port=middleman.port)], 6)
         middleman.thread.join()
 
-    @open_bug("damaged-length-stalls-the-join")
     def test_a_damaged_length_does_not_stall_the_join(self):
         middleman = Middleman(self.port, ["damage length"])
         runs = [self.node(node, "--join-timeout", 15, nodes=2, port=port)

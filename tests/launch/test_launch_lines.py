@@ -70,13 +70,14 @@ class LaunchLines(LaunchTest):
     def test_mistakes_start_nothing(self):
         (self.directory / "far").write_text("localhost\nelsewhere.invalid:4\n")
         (self.directory / "empty").write_text("# nobody\n")
-        for line, *words in [("-f far touch ran", "elsewhere.invalid", "mpiexec.mpich", "srun"),
-                             ("-hosts localhost,elsewhere.invalid touch ran", "--join"),
+        for line, *words in [("-f far touch ran", "elsewhere.invalid"),
+                             ("-hosts localhost,elsewhere.invalid touch ran", "cannot start"),
                              ("-f absent touch ran", "absent"), ("-f empty touch ran", "empty"),
                              ("-hosts localhost:x touch ran", "slots"), ("-ppn 0 touch ran", "-ppn"),
                              ("-ppn 2 -n 5 --local-nodes 2 touch ran", "-ppn 2"),
                              ("touch ran : ./absent", "not found"), ("touch ran : -n 0 true", "-n"),
                              ("touch ran : -wdir far true", "far"), (": touch ran", "':'"),
+                             ("-host localhost touch ran : -host localhost true", "-host", "whole job"),
                              ("-map-by node touch ran", "-map-by")]:
             with self.subTest(line):
                 self.assert_refused(self.mpiexec(*line.split()), *words)

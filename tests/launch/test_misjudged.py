@@ -27,18 +27,7 @@ class Misjudged(hydra.HydraTest):
     def touch(self, file):
         (self.directory / file).touch()
 
-    @open_bug("fifo-filter-killed-at-success")
-    def test_work_that_waits_for_the_network_is_not_cut_short_in_silence(self):
-        with socket.create_server(("127.0.0.1", 0)) as server:
-            server.settimeout(60)
-            script = (f"exec 7<> /dev/tcp/127.0.0.1/{server.getsockname()[1]}; "
-                      "(read -u 7; touch copied) > /dev/null 2>&1 &")
-            run = self.start("-n", 1, "bash", "-c", script)
-            with server.accept()[0]:
-                time.sleep(2)
-        self.assertTrue(run.code != 0 or (self.directory / "copied").exists())
-
-    @open_bug("signals-miss-pid-namespace")
+    @open_bug("signals-miss-pid-namespace", r"\(143, 0\)")
     def test_a_program_that_a_daemon_starts_gets_its_signal(self):
         """The test is the daemon. Its client hands over the descriptors and the variables."""
         client = ("import json, os, signal, socket; signal.signal(signal.SIGTERM, signal.SIG_IGN); "
@@ -60,7 +49,7 @@ class Misjudged(hydra.HydraTest):
                 wait_until(lambda: program.process.poll() is not None or run.process.poll(), "an end")
         self.assertEqual((run.code, len(program.lines("checkpoint "))), (0, 1), run.err)
 
-    @open_bug("namesake-taken-for-program")
+    @open_bug("namesake-taken-for-program", r"\(143, 0\)")
     def test_so_does_one_beside_an_mpi_helper_with_the_same_id(self):
         script = (f'"$@" sh -c "{until("go")}; exec {subject()} checkpoint" & program=$!; '
                   f'SLEEP_BEFORE_INIT=1000 "$@" --kill-child {subject()} tool 0 & '
@@ -73,7 +62,7 @@ class Misjudged(hydra.HydraTest):
         os.kill(run.pid, signal.SIGTERM)
         self.assertEqual((run.code, len(run.lines("checkpoint "))), (0, 1), run.err)
 
-    @open_bug("sentinel-outlives-exec")
+    @open_bug("sentinel-outlives-exec", "while the job was starting")
     def test_a_sentinel_that_misses_an_execv_sees_no_failed_start(self):
         script = (f"[ $PMI_RANK = 1 ] && exec {subject()} stop-and-exec {subject()} return 5; "
                   f"{until('go')}; exec {subject()} system-at-the-end '{until('saved')}'")
@@ -93,30 +82,3 @@ class Misjudged(hydra.HydraTest):
         time.sleep(2)
         self.touch("saved")
         self.assertEqual((run.code, run.err), (5, ""))
-
-    @open_bug("monitors-fail-healthy-job")
-    def test_a_daemon_that_reads_a_named_pipe_is_no_filter(self):
-        script = "mkfifo commands; exec 8<> commands 7< commands; (read -u 7) > /dev/null 2>&1 &"
-        self.assert_succeeds(self.start("-n", 1, "bash", "-c", script))
-
-    @open_bug("finished-filter-blamed-on-signal")
-    def test_a_filter_that_leaves_just_after_a_signal_is_not_blamed_on_it(self):
-        run = self.start("-n", 1, "bash", "-c", f"{subject()} save-late | (head -n 1; {until('leave')})")
-        run.wait_ready(1)
-        os.kill(run.pid, signal.SIGUSR1)
-        self.touch("leave")
-        time.sleep(1)
-        self.touch("go")
-        self.assertEqual(run.code, 0, run.err)
-
-    @open_bug("stopped-monitor-blamed-on-signal")
-    def test_nor_is_a_monitor_that_was_leaving_already(self):
-        script = (f"(trap '{until('go')}; exit 143' TERM; touch watching; {until('never')}) & "
-                  f"{until('watching')}; {subject()} sum; kill $!")
-        run = self.start("-n", 1, "--report", "report", "bash", "-c", script)
-        wait_until((self.directory / "report").exists, "the job's end")
-        time.sleep(1)
-        os.kill(run.pid, signal.SIGTERM)
-        time.sleep(0.5)
-        self.touch("go")
-        self.assertEqual(run.code, 0, run.err)

@@ -52,12 +52,13 @@ class OneHost(Nested, LaunchTest):
         self.assertEqual(run.lines("rank "), [])
         wait_until(lambda: not self.processes(), "the farm to end")
 
-    def test_but_in_the_other_order_they_join_the_nearer_one(self):
-        for outer in ((*MPIEXEC, "-pmi-port"), SLUICE_RUN):
-            with self.subTest(outer):
-                self.assert_separate_jobs(outer, MPIEXEC, CONTAINER)
+    def test_our_own_pmi_port_does_not_keep_a_container_from_the_nearer_launcher(self):
+        self.assert_separate_jobs(SLUICE_RUN, MPIEXEC, CONTAINER)
 
-    @open_bug("container-hides-a-nested-launcher")
+    def test_an_outer_pmi_port_is_refused_until_it_is_unset(self):
+        self.assert_no_job((*MPIEXEC, "-pmi-port"), MPIEXEC, CONTAINER)
+        self.assert_separate_jobs((*MPIEXEC, "-pmi-port"), ("env", "-u", "PMI_PORT", *MPIEXEC), CONTAINER)
+
     def test_a_container_that_closes_descriptors_hides_no_launcher_either(self):
         self.assert_no_job(MPIRUN, (*MPIEXEC, "-pmi-port"), (*CLOSING_WRAPPER, *CONTAINER))
 
@@ -74,6 +75,6 @@ class OneHost(Nested, LaunchTest):
         self.assert_second_is_refused(subject())
         self.assert_second_is_refused("timeout", "60", subject())
 
-    @open_bug("second-program-without-a-pmix-folder")
+    @open_bug("second-program-without-a-pmix-folder", r"!= \(0, 2\)|timed out")
     def test_also_if_each_has_a_container_of_its_own(self):
         self.assert_second_is_refused(*CONTAINER, subject())

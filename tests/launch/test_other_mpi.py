@@ -61,11 +61,48 @@ class OtherMpi(LaunchTest):
 
     def test_an_mpich_that_our_library_cannot_replace(self):
         self.assert_refused_everywhere("MPICH", self.built / "static", "sum")
-        self.assert_refused_everywhere("MPICH", self.built / "rpath", "sum")
+        self.assert_refused_everywhere("MPICH", "env", "-u", "LD_AUDIT", self.built / "rpath", "sum")
+
+    @unittest.skipIf(SANITIZED, "the program has no sanitizer")
+    def test_a_program_with_an_rpath_to_mpich_runs_on_sluice(self):
+        for runs in self.each_form(4, self.built / "rpath", "sum"):
+            self.assert_sums(runs, 4)
+
+    @unittest.skipIf(SANITIZED, "Python has no sanitizer")
+    def test_mpich_opened_by_a_path_without_a_version_is_replaced(self):
+        link = self.directory / "libmpi.so"
+        link.symlink_to(subprocess.check_output(["cc", "-print-file-name=libmpich.so.12"], text=True).strip())
+        script = ("import ctypes, sys; mpi = ctypes.CDLL(sys.argv[1]); "
+                  "sys.exit(mpi.MPI_Init(None, None) or mpi.MPI_Finalize())")
+        self.assert_succeeds(self.start("-n", 2, sys.executable, "-c", script, link))
+
+    def test_a_users_own_auditor_is_kept(self):
+        theirs, ours = self.directory / "theirs.so", BUILD / "lib/libsluice-redirect.so"
+        subprocess.run(["cc", "-xc", "-", "-shared", "-fPIC", "-o", theirs],
+                       input=b"unsigned la_version(unsigned newest) { return 1; }", check=True)
+        run = self.start_command("env", f"LD_AUDIT={ours}:{theirs}", SLUICE, "run", "-n", 1,
+                                 "printenv", "LD_AUDIT")
+        self.assert_succeeds(run)
+        self.assertEqual(run.lines(), [f"{theirs}:{ours}"])
+
+    def test_a_program_for_the_standard_abi_is_refused_by_name(self):
+        """Debian has no such MPI, so a library of that name stands in."""
+        library, program = self.directory / "libmpi_abi.so.1", self.directory / "standard"
+        subprocess.run(["cc", "-xc", "-", "-shared", "-fPIC", "-o", library],
+                       input=b"int MPI_Init(void) { return 0; }", check=True)
+        subprocess.run(["cc", "-xc", "-", "-xnone", library, "-o", program],
+                       input=b"int MPI_Init(void); int main(void) { return MPI_Init(); }", check=True)
+        for run in self.start("-n", 1, program), self.start_by_the_recipe(program):
+            self.assertNotEqual(run.code, 0)
+            self.assertRegex(run.err, "libmpi_abi.so.1, .* MPI 5's standard ABI")
+
+    def test_a_wrapper_may_reset_the_library_path(self):
+        self.assert_sums([self.start("-n", 2, "env", "-u", "LD_LIBRARY_PATH", subject(), "sum")], 2)
 
     @unittest.skipIf(SANITIZED, "MPICH leaks")
-    def test_a_wrapper_that_resets_the_library_path(self):
-        self.assert_refused_everywhere("MPICH", "env", "-u", "LD_LIBRARY_PATH", subject(), "sum")
+    def test_a_wrapper_that_resets_both_of_the_loaders_variables_is_refused(self):
+        self.assert_refused_everywhere("MPICH", "env", "-u", "LD_LIBRARY_PATH", "-u", "LD_AUDIT",
+                                       subject(), "sum")
 
     def test_the_systems_mpich_does_not_run_alone_when_a_wrapper_clears_the_environment(self):
         for runs in self.each_form(3, "--grace", 600, "env", "-i", subject(), "until", "never"):
@@ -106,10 +143,9 @@ class OtherMpi(LaunchTest):
                 for turn in range(8)]
         self.assertLessEqual([run.code for run in runs].count(0), 1)
 
-    @open_bug("clean-wrapper-runs-mpich-binary-alone")
-    def test_nor_does_one_that_ends_between_two_looks(self):
+    def test_a_hidden_mpich_that_ends_between_two_looks_fails_the_job(self):
         script = f"sleep $0; [ $PMI_RANK != 0 ] || exec env -i {self.built}/static sum"
-        runs = [self.start("-n", 128, "--local-nodes", 128, "sh", "-c", script, wait)
+        runs = [self.start("-n", 128, "--local-nodes", 128, "sh", "-c", script, wait, env={"SLUICE_NO_MPI": "0"})
                 for wait in (6, 6.08, 6.16)]
         self.assertNotIn(0, [run.code for run in runs])
 
@@ -162,7 +198,7 @@ class OtherMpi(LaunchTest):
         self.assert_succeeds(self.start_by_the_recipe(self.build_with_a_library(
             "__thread char room[8000];", "extern __thread char room[]; int main(void) { return *room; }")))
 
-    @open_bug("recipe-breaks-large-static-tls")
+    @open_bug("recipe-breaks-large-static-tls", "static TLS")
     def test_and_if_the_loader_is_named_before_the_program(self):
         program = self.build_with_a_library(
             "__thread char room[8000];", "extern __thread char room[]; int main(void) { return *room; }")

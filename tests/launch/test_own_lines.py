@@ -24,7 +24,8 @@ class OwnLines(LaunchTest):
 
     def test_a_slow_join_outlives_its_reader(self):
         port = free_port()
-        host = self.start("-n", 2, "--nodes", 2, "--node-id", 0, "--join", f"127.0.0.1:{port}",
+        host = self.start("-n", 2, "--nodes", 2, "--node-id", 0, "--job-name", "test",
+                          "--join", f"127.0.0.1:{port}",
                           subject(), "sum", env={"SLUICE_SECRET": SECRET},
                           stderr=self.pipe_without_reader())
         time.sleep(17)  # the first notice is due after 15 s

@@ -4,8 +4,10 @@ import json
 import os
 import signal
 import socket
+import time
 
 from harness import FATAL, LaunchTest, subject
+from job_test import SLUICE
 
 
 class Report(LaunchTest):
@@ -34,6 +36,23 @@ class Report(LaunchTest):
             self.assertEqual(max(recovery["total_ms"] for recovery in latest), times["max"])
             self.assertEqual(len(report["slow_recoveries"]), report["recoveries_over_100ms"])
 
+    def test_it_says_which_job_it_is_of(self):
+        began = time.strftime("%FT%TZ", time.gmtime(time.time() - 1))
+        for runs in self.each_form(3, "--job-name", "line/7", "--report", "report-%j", subject(), "sum"):
+            self.assert_succeeds(*runs)
+            summary = self.start_command(SLUICE, "report", "report-line_7")
+            self.assert_succeeds(summary)
+            report = self.take_report()
+            self.assertEqual(report["job_name"], "line/7")
+            self.assertTrue(began <= report["started_at"] <= time.strftime("%FT%TZ", time.gmtime(time.time())))
+            self.assertIn(report["started_at"] + ", as line/7", summary.out)
+
+    def test_a_job_without_a_name_goes_by_its_schedulers_or_gets_a_file_of_its_own(self):
+        for env in ({"SLURM_JOB_ID": "12", "SLURM_STEP_ID": "3"}, {}, {}):
+            self.assert_succeeds(self.start("-n", 1, "--report", "report-%j", subject(), "sum", env=env))
+        self.assertEqual(len(list(self.directory.glob("report-*"))), 3)
+        self.assertEqual(json.loads((self.directory / "report-12").read_text())["job_name"], "12.3")
+
     def test_after_a_fatal_error_it_has_the_cause(self):
         for runs in self.each_form(3, "--report", "report", subject(), "abort", 7):
             self.assertEqual({run.code for run in runs}, {7})
@@ -54,16 +73,17 @@ class Report(LaunchTest):
         os.kill(runs[0].pid, signal.SIGKILL)
         return runs
 
-    def test_with_join_machine_one_writes_it_if_machine_zero_is_dead(self):
+    def test_with_join_the_deputy_writes_it_if_machine_zero_is_dead(self):
         (self.directory / "report").write_text('{"fatal_error": "of an earlier job"}')
         for run in self.start_nodes_and_kill_machine_zero()[1:]:
             self.assert_fatal(run, f"{FATAL}machine 0 ({socket.gethostname()}) was silent")
         report = self.take_report()
         self.assertIn("machine 0", report["fatal_error"])
-        self.assertEqual((report["exit_code"], report["nodes"]), (1, 3))
+        self.assertEqual((report["exit_code"], report["nodes"]), (75, 3))
+        self.assertEqual([lost["machine"] for lost in report["lost_machines"]], [0])
         self.assertNotIn("recoveries", report)
 
-    def test_machine_one_spares_a_report_from_a_machine_zero_that_is_only_cut_off(self):
+    def test_the_deputy_spares_a_report_from_a_machine_zero_that_is_only_cut_off(self):
         runs = self.start_nodes_and_kill_machine_zero()
         (self.directory / "report").write_text('{"recoveries": 7}')
         for run in runs[1:]:

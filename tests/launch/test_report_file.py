@@ -42,11 +42,12 @@ class ReportFile(LaunchTest):
             self.assertGreater(start().code, 0)
             self.assertFalse((self.directory / "report").exists())
 
-    def test_a_signal_after_it_was_written_is_added_to_it(self):
+    def test_it_has_a_signal_that_came_after_machine_0_had_ended(self):
         """The last rank's child keeps its machine, and so the launcher, from ending."""
         run = self.start("-n", 2, "--local-nodes", 2, "--grace", 600, "--report", "report",
                          "sh", "-c", "[ $PMI_RANK = 0 ] || sleep 1000 &")
-        wait_until((self.directory / "report").exists, "the report")
+        wait_until(lambda: "sleep" in self.processes().values(), "the child")
+        wait_until(lambda: list(self.processes().values()).count("sluice-agent") == 1, "machine 0")
         os.kill(run.pid, signal.SIGINT)
         self.assert_fatal(run, "SIGINT", code=130)
         self.assertEqual(self.report()["exit_code"], 130)

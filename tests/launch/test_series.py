@@ -1,18 +1,15 @@
 """Jobs that follow each other on one port, and machines that come back to a join."""
 
-import ctypes
 import os
 import re
 import signal
 import time
 
 import network
-from harness import PATIENCE, LaunchTest, subject, wait_until
+from harness import LaunchTest, subject, wait_until
 from job_test import BUILD, free_port
-from open_bug import open_bug
 
-WITH_ANOTHER_KEYRING = ("unshare", "--user", "--map-root-user")
-NO_SECCOMP = 77
+IN_A_CONTAINER = ("unshare", "--user", "--map-root-user")
 
 
 class Series(LaunchTest):
@@ -59,18 +56,18 @@ class Series(LaunchTest):
 
     def test_machines_of_different_launches_form_no_job(self):
         for run in [self.node(node, "touch", f"shots/{shot}") for node, shot in enumerate((7, 8))]:
-            self.assert_refused(run, "touch shots/7", "touch shots/8", "--job-name")
+            self.assert_refused(run, "touch shots/7", "touch shots/8", "same command")
 
     def test_a_machine_that_has_got_as_far_as_its_own_number_is_found_out(self):
         shots = enumerate((0, 0, 0, 3))
         for run in [self.node(node, "echo", f"shot{shot}", nodes=4) for node, shot in shots]:
-            self.assert_refused(run, "echo shot0", "echo shot3", "--job-name")
+            self.assert_refused(run, "echo shot0", "echo shot3", "same command")
 
     def test_so_are_machines_that_have_all_got_as_far_as_their_own_numbers(self):
         host = self.node(0, "echo", "shot0", nodes=3)
         # On a very busy host the join fails before a guest comes, which then waits in vain.
         guests = [self.node(node, "--join-timeout", 5, "echo", f"shot{node}", nodes=3) for node in (1, 2)]
-        self.assert_refused(host, "echo shot0", "--job-name")
+        self.assert_refused(host, "echo shot0", "same command")
         for guest in guests:
             self.assertNotEqual(guest.code, 0)
             self.assertEqual(guest.out, "")
@@ -87,30 +84,32 @@ class Series(LaunchTest):
 
     def test_programs_in_the_numbered_folders_of_a_series_form_no_job(self):
         for run in self.run_from_folders("shot9", "shot10"):
-            self.assert_refused(run, "shot9/run", "shot10/run", "--job-name")
+            self.assert_refused(run, "shot9/run", "shot10/run", "same command")
 
     def test_programs_in_the_named_folders_of_a_series_form_no_job(self):
         for run in self.run_from_folders("north", "south"):
             self.assert_refused(run, "north/run", "south/run")
 
-    @open_bug("series-of-equal-commands-mixes")
-    def test_launches_that_differ_only_in_a_variable_form_no_job(self):
-        for run in [self.start_node(node, 2, self.port, "-n", 2, "printenv", "SHOT",
-                                    under=("env", f"SHOT={shot}")) for node, shot in enumerate((7, 8))]:
-            self.assertNotEqual(run.code, 0)
+    def with_variables(self, node, *variables, nodes=2):
+        return self.start_node(node, nodes, self.port, "-n", 2, subject(), "sum",
+                               under=("env", "-u", "SLUICE_JOB_NAME", *variables))
+
+    def test_a_join_of_several_machines_needs_a_name(self):
+        for node, shot in enumerate((7, 8)):
+            self.assert_refused(self.with_variables(node, f"SHOT={shot}"), "--job-name")
+        self.assert_sums([self.with_variables(0, nodes=1)], 2)
+
+    def test_a_schedulers_job_and_step_serve_as_the_name(self):
+        for *same, differing in (["PBS_JOBID"], ["LSB_JOBID"], ["SLURM_JOB_ID=5", "SLURM_STEP_ID"]):
+            self.assert_sums([self.with_variables(node, *same, f"{differing}=7") for node in range(2)], 2)
+            for run in [self.with_variables(node, *same, f"{differing}={node}") for node in range(2)]:
+                self.assert_refused(run, "--job-name")
 
     def test_machines_may_have_variables_and_folders_of_their_own(self):
         for node in range(2):
             (self.directory / f"scratch{node}").mkdir()
         self.assert_sums([self.start_node(node, 2, self.port, "-n", 2, subject(), "sum",
                                           under=("env", "-C", f"scratch{node}", f"CARD={7 + node}"))
-                          for node in range(2)], 2)
-
-    def test_a_filter_may_kill_whoever_touches_a_keyring(self):
-        under = (BUILD / "tests/without_keyrings",)
-        if self.start_command(*under, "true").code == NO_SECCOMP:
-            self.skipTest("there is no seccomp")
-        self.assert_sums([self.start_node(node, 2, self.port, "-n", 2, subject(), "sum", under=under)
                           for node in range(2)], 2)
 
     def copy_as_another_build(self, name):
@@ -123,25 +122,19 @@ class Series(LaunchTest):
 
     def test_a_library_of_another_build_is_refused(self):
         library = self.copy_as_another_build("lib/libmpich.so.12")
-        run = self.start("-n", 1, "env", f"LD_LIBRARY_PATH={library.parent}", subject(), "sum")
+        run = self.start("-n", 1, "env", "-u", "LD_AUDIT", f"LD_LIBRARY_PATH={library.parent}",
+                         subject(), "sum")
         self.assertNotEqual(run.code, 0)
         self.assertIn("different versions", run.err)
 
     def test_a_command_that_ends_in_the_others_is_another_launch(self):
         for run in [self.node(0, "echo", "true"), self.node(1, "true")]:
-            self.assert_refused(run, "`echo true`", "`true`", "--job-name")
+            self.assert_refused(run, "`echo true`", "`true`", "same command")
 
     def test_a_command_may_be_long(self):
         self.assert_sums([self.node(node, subject(), "sum", "x" * 20000) for node in range(2)], 2)
 
-    def test_each_machine_may_have_another_wrapper(self):
-        wrappers = enumerate(([], ["env", "A=b"], ["nice"]))
-        self.assert_sums([self.node(node, "--job-name", "one", *words, subject(), "sum", nodes=3)
-                          for node, words in wrappers], 3)
-
-    def test_a_name_stands_for_the_commands(self):
-        self.assert_sums([self.node(node, "--job-name", "first", subject(), "sum", word)
-                          for node, word in enumerate(("north", "south"))], 2)
+    def test_machines_with_different_names_form_no_job(self):
         for run in [self.node(node, "--job-name", name, "true") for node, name in enumerate("ab")]:
             self.assert_refused(run, "--job-name a", "--job-name b")
 
@@ -157,11 +150,6 @@ class OnANetwork(LaunchTest):
     def node(self, node, on, host=network.address(0), under=()):
         return self.start_node(node, 3, 7000, "-n", 3, "--join-timeout", 40, subject(), "sum",
                                host=host, under=(*self.network.on(on), *under))
-
-    def require_a_keyring(self):
-        keyctl, get_keyring_id, users = {"x86_64": 250, "aarch64": 219}[os.uname().machine], 0, -4
-        if ctypes.CDLL(None).syscall(keyctl, get_keyring_id, users, 1) < 0:
-            self.skipTest("the kernel's keyrings are out of reach here")
 
     def unsent_to_first_guest(self):
         """The bytes in machine 0's socket for it, or None if there is no such socket."""
@@ -189,12 +177,13 @@ class OnANetwork(LaunchTest):
         wait_until(lambda: self.unsent_to_first_guest() is None, "machine 0 to notice")
         self.assert_late_sums([host, self.node(2, on=0), self.node(1, on=2)], 3)
 
-    def miss_a_job_that_fails(self, cut):
+    def miss_a_job_that_fails(self, cut, naming="SLUICE_JOB_NAME=shot{}", host_under=()):
         """Machine 1 is cut off as the join ends, and the others go on to an equal command."""
-        def launch(node):
+        def launch(node, shot=1, under=()):
             return self.start_node(
                 node, 3, 7000, "-n", 3, "sh", "-c", f"[ -e next ] || exit 3; exec {subject()} sum",
-                host=network.address(0), under=self.network.on(node))
+                host=network.address(0),
+                under=(*self.network.on(node), *under, "env", "-u", "SLUICE_JOB_NAME", naming.format(shot)))
 
         host, guest = launch(0), launch(1)
         wait_until(lambda: self.unsent_to_first_guest() == 0, "machine 1")
@@ -203,10 +192,10 @@ class OnANetwork(LaunchTest):
         last = launch(2)
         self.assertTrue(host.code and last.code)
         (self.directory / "next").touch()
-        ahead = [launch(0), launch(2)]
+        ahead = [launch(0, shot=2, under=host_under), launch(2, shot=2)]
         self.assertNotEqual(guest.code, 0, "machine 1 has joined the next job")
         self.assertEqual([run.out for run in (guest, *ahead)], [""] * 3)
-        self.assert_late_sums([*ahead, launch(1)], 3)
+        self.assert_late_sums([*ahead, launch(1, shot=2)], 3)
 
     def test_a_machine_that_was_briefly_cut_off_stays_out_of_the_next_job(self):
         self.miss_a_job_that_fails(lambda: self.network.cut([1], 7))
@@ -224,7 +213,7 @@ class OnANetwork(LaunchTest):
 
     def test_no_job_begins_with_a_machine_that_has_not_heard_of_its_seat(self):
         # Of what machine 0 says in the join, only its greeting is shorter.
-        self.network.drop_longer_than(110, source=0, target=1)
+        self.network.drop_longer_than(95, source=0, target=1)
         runs = [self.start_node(node, 2, 7000, "-n", 2, "--join-timeout", 3, "echo", "begun",
                                 host=network.address(0), under=self.network.on(node)) for node in (1, 0)]
         self.assert_refused(runs[1], "machine 1 is missing")
@@ -243,21 +232,14 @@ class OnANetwork(LaunchTest):
         return guest
 
     def test_machine_zero_may_be_restarted_during_a_cut(self):
-        self.require_a_keyring()
         guest = self.kill_machine_zero_unheard()
         runs = [self.node(0, on=0), self.node(2, on=2)]
         self.assertEqual(guest.code, 0, guest.err)
         self.assert_late_sums([guest, *runs], 3)
 
-    @open_bug("restart-during-a-cut-loses-a-guest")
-    def test_so_it_may_in_a_new_container(self):
+    def test_machine_zero_may_be_restarted_during_a_cut_in_a_new_container(self):
         guest = self.kill_machine_zero_unheard()
-        runs = [self.node(0, on=0, under=WITH_ANOTHER_KEYRING), self.node(2, on=2)]
-        if guest.code != 0:
-            runs.append(self.node(1, on=1))
-        for run in runs:
-            run.process.wait(PATIENCE)
-        self.assertEqual(guest.code, 0, guest.err)
+        self.assert_late_sums([self.node(0, on=0, under=IN_A_CONTAINER), guest, self.node(2, on=2)], 3)
 
     def test_machine_zero_may_come_back_after_a_loss_of_power(self):
         guest = self.kill_machine_zero_unheard()
@@ -265,37 +247,14 @@ class OnANetwork(LaunchTest):
 
     def rebooted(self):
         (self.directory / "boot_id").write_text("another boot\n")
-        return (*WITH_ANOTHER_KEYRING, "--mount", "sh", "-ec",
+        return (*IN_A_CONTAINER, "--mount", "sh", "-ec",
                 'mount --bind boot_id /proc/sys/kernel/random/boot_id; exec "$@"', "sh")
 
-    def miss_a_job_before_a_reboot(self, meanwhile=":"):
-        """Only machine 2 knows that the job has begun. Its user then runs the shell's `meanwhile`."""
-        def launch(node, under=()):
-            return self.start_node(
-                node, 3, 7000, "-n", 3, "sh", "-c", f"[ -e next ] || exit 3; exec {subject()} sum",
-                host=network.address(0), under=(*self.network.on(node), *under))
-
-        self.require_a_keyring()
-        host, guest = launch(0), launch(1)
-        wait_until(lambda: self.unsent_to_first_guest() == 0, "machine 1")
-        time.sleep(1)
-        self.network.cut([1], 7)
-        # Other tests' jobs have the same address, and would replace its note in the keyring that they share.
-        script = f'"$@" || {{ {meanwhile} && touch failed; }}; until [ -e next ]; do sleep 0.02; done; "$@"'
-        witness = launch(2, under=(*WITH_ANOTHER_KEYRING, "sh", "-c", script, "sh"))
-        self.assertNotEqual(host.code, 0)
-        wait_until((self.directory / "failed").exists, "machine 2 to fail")
-        (self.directory / "next").touch()
-        ahead = [launch(0, under=self.rebooted()), witness]
-        self.assertNotEqual(guest.code, 0, "machine 1 has joined the next job")
-        self.assert_late_sums([*ahead, launch(1)], 3)
-
     def test_a_machine_that_has_missed_its_job_stays_out_of_the_next_after_a_reboot(self):
-        self.miss_a_job_before_a_reboot()
+        self.miss_a_job_that_fails(lambda: self.network.cut([1], 7), host_under=self.rebooted())
 
-    def test_so_it_does_if_another_job_has_run_beside_the_series(self):
-        other = '"$1" run -n 2 --nodes 2 --join 127.0.0.1:7100 --node-id'
-        self.miss_a_job_before_a_reboot(meanwhile=f"{{ {other} 0 true & {other} 1 true && wait; }}")
+    def test_a_machine_that_has_missed_its_job_stays_out_of_the_next_in_one_schedulers_job(self):
+        self.miss_a_job_that_fails(lambda: self.network.cut([1], 7), naming="PBS_JOBID=1")
 
     def test_link_local_addresses_on_interfaces_with_different_names(self):
         for machine in range(3):

@@ -65,7 +65,7 @@ class Signals(hosted.Hosted, hydra.HydraTest):
     def test_a_user_signal_to_every_process(self):
         for runs in self.each_ready_form(subject(), "checkpoint"):
             for run in runs:
-                os.killpg(run.pid, signal.SIGUSR1)
+                run.signal_every_process(signal.SIGUSR1)
             self.assert_checkpoints(runs, signal.SIGUSR1)
 
     def test_sigterm_to_one_launcher_lets_the_whole_job_write_a_checkpoint(self):
@@ -81,14 +81,14 @@ class Signals(hosted.Hosted, hydra.HydraTest):
             for run in runs:
                 os.kill(run.pid, signal.SIGTERM)
                 time.sleep(0.01)
-                os.killpg(run.pid, signal.SIGTERM)
+                run.signal_every_process(signal.SIGTERM)
                 time.sleep(0.5)
             self.assert_checkpoints(runs, signal.SIGTERM)
 
     def test_sigterm_that_kills_the_wrappers_spares_the_checkpoint_but_is_no_success(self):
         for runs in self.each_ready_form(*WRAPPER, subject(), "checkpoint"):
             for run in runs:
-                os.killpg(run.pid, signal.SIGTERM)
+                run.signal_every_process(signal.SIGTERM)
             self.assert_checkpoints(runs, signal.SIGTERM, code=143)
 
     def test_ranks_that_outstay_the_grace_are_killed(self):
@@ -132,7 +132,7 @@ class Signals(hosted.Hosted, hydra.HydraTest):
             port = free_port()
             run = self.start_node(0, 2, port, "-n", 2, "--join-timeout", 30, "true", under=CONTAINER)
             wait_until(lambda: network.run("ss", "-Hltn", f"sport = {port}"), "machine 0 to listen")
-            [launcher] = [pid for pid, name in self.processes().items() if name == "sluice"]
+            [launcher] = [pid for pid, name in self.processes().items() if name == "sluice-parent"]
             os.kill(launcher, number)
             self.assertEqual(run.code, 128 + number, run.err)
 

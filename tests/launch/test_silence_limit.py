@@ -16,6 +16,10 @@ PAUSE = 13  # seconds, which is past the default limit
 FORMS = ((), ("--local-nodes", 1), ("--local-nodes", 2))
 
 
+def whole_job(run):
+    return [run.pid, *processes.descendants(run.pid)]
+
+
 class SilenceLimit(hosted.Hosted, hydra.HydraTest):
     def ready_job(self, *options):
         run = self.start("-n", 4, *options, subject(), "until", "stop")
@@ -23,7 +27,6 @@ class SilenceLimit(hosted.Hosted, hydra.HydraTest):
         return run
 
     def pause(self, pids):
-        """A negative number stands for a process group."""
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         time.sleep(PAUSE)
@@ -36,10 +39,10 @@ class SilenceLimit(hosted.Hosted, hydra.HydraTest):
         # Whether ranks or agents get to run first after `fg` is up to the scheduler.
         late = [self.ready_job(*form) for form in FORMS]
         self.pause([pid for run in late for pid, _ in run.ranks.values()] +
-                   [-run.pid for run in late + runs])
+                   [pid for run in late + runs for pid in whole_job(run)])
         for run in runs + late:
             with self.subTest(" ".join(run.process.args[2:-3])):
-                self.assert_fatal(run, "was stopped for 1", "--silence-limit", code=1)
+                self.assert_fatal(run, "was stopped for 1", "--silence-limit", code=75)
 
     def test_so_does_one_under_another_launcher_whichever_machines_were_suspended(self):
         runs, stopped = {}, []
@@ -75,11 +78,11 @@ class SilenceLimit(hosted.Hosted, hydra.HydraTest):
         for limit in ("30", "off"):
             for form in ((), ("--local-nodes", 2)):
                 whole, rank, agent = (self.ready_job("--silence-limit", limit, *form) for _ in "123")
-                stopped += [-whole.pid, rank.ranks[3][0], agent.ranks[3][1]]
+                stopped += [*whole_job(whole), rank.ranks[3][0], agent.ranks[3][1]]
                 jobs += [[whole], [rank], [agent]]
         joined = self.start_nodes(2, "-n", 4, "--silence-limit", "off", subject(), "until", "stop")
         joined[1].wait_ready(2)
-        stopped += [-joined[1].pid]
+        stopped += whole_job(joined[1])
         self.pause(stopped)
         time.sleep(1)
         (self.directory / "stop").touch()

@@ -56,11 +56,10 @@ class Slurm(hosted.Running, slurm.SlurmTest):
                              "run", "-n", 2, "--join-timeout", 30, *options,
                              env={"SLUICE_SECRET": SECRET})
 
-        mixed = step()
-        self.assertEqual((mixed.code, mixed.out), (1, ""))
-        self.assertIn("runs `echo shot1`", mixed.err)
-        named = step("--job-name", "one")
-        self.assertEqual((named.code, named.lines()), (0, ["shot0", "shot1"]))
+        for options in ((), ("--job-name", "one")):
+            mixed = step(*options)
+            self.assertEqual((mixed.code, mixed.out), (1, ""))
+            self.assertIn("runs `echo shot1`", mixed.err)
 
     def test_a_batch_script_spreads_over_its_allocation(self):
         script = f"{BUILD}/bin/mpiexec -n 12 --report report.json {subject()} sum"

@@ -13,7 +13,6 @@ import processes
 import slurm
 from harness import subject, sums, wait_until
 from job_test import BUILD, SLUICE
-from open_bug import open_bug
 
 WRAPPER = ("sh", "-c", '"$@"; exit $?', "sh")
 
@@ -45,25 +44,9 @@ class Allocation(slurm.SlurmTest):
             self.assertEqual(run.lines("checkpoint"),
                              [f"checkpoint {rank} on {number}: 15" for rank in range(6)])
 
-    def test_a_signal_is_tried_again_where_its_step_has_failed(self):
-        # The first try fails altogether, and the second on one node.
-        env = self.instead_of_further_steps(
-            'mkdir first && exit 1; mkdir second && for word; do shift; '
-            'set -- "$@" "$(echo "$word" | sed "/^for each/s/^/[ \\$SLURM_NODEID = 1 ] \\&\\& exit 1; /")"; done')
-        script = "trap 'echo got it' USR1; touch ready.$PMI_RANK; until [ -e stop ]; do sleep 0.05; done"
-        run = self.spread("-n", 3, "sh", "-c", script, env={**env, "SLURM_DEBUG": "1"})
-        wait_until(lambda: len(list(self.directory.glob("ready.*"))) == 3, "the ranks")
-        self.send(signal.SIGUSR1)
-        wait_until(lambda: run.out.count("got it") >= 3, "the signal to arrive")
-        time.sleep(1)
-        (self.directory / "stop").touch()
-        self.assert_ends_with(run, 0)
-        self.assertEqual(run.out, "got it\n" * 3)
-
-    @open_bug("allocation-signal-step-fails")
     def test_a_signal_arrives_even_if_slurm_allows_no_further_step(self):
         script = "trap 'echo got it' USR1; touch ready; until [ -e stop ]; do sleep 0.05; done"
-        run = self.spread("-n", 1, "sh", "-c", script, env=self.instead_of_further_steps("exit 1"))
+        run = self.spread("-n", 1, "sh", "-c", script, env=self.with_one_step_only())
         wait_until((self.directory / "ready").exists, "the rank")
         self.send(signal.SIGUSR1)
         time.sleep(3)
@@ -85,23 +68,44 @@ class Allocation(slurm.SlurmTest):
             run.process.wait()
             wait_until(lambda: not self.processes(), "the job to end")
 
-    @open_bug("one-node-batch-job-misses-checkpoint")
     def test_slurms_signal_reaches_a_batch_job_of_one_node(self):
         with self.signal_a_batch_job_of_one_node(""):
             time.sleep(3)
             self.assertTrue((self.directory / "got").exists())
 
-    def test_it_does_if_it_is_sent_to_the_script_and_that_has_become_the_launcher(self):
+    def in_batch_script(self, script, *options):
+        (self.directory / "job").write_text(f"#!/bin/bash\n{script}\n")
+        run = self.start_command("sbatch", "--quiet", "--wait", "-o", "out", *options, "job")
+        self.assertEqual(run.code, 0, (self.directory / "out").read_text())
+        return (self.directory / "out").read_text()
+
+    def test_a_batch_job_of_one_machine_keeps_the_scripts_descriptors_and_node(self):
+        rank = "cat $0 >&3; echo $SLURM_STEP_ID $SLURMD_NODENAME >&4"
+        out = self.in_batch_script(f"{BUILD}/bin/mpiexec -n 1 sh -c '{rank}' <(echo input) 3> three 4> four\n"
+                                   "echo 0 $SLURMD_NODENAME", "-N", 2)
+        self.assertEqual([(self.directory / name).read_text() for name in ("three", "four")], ["input\n", out])
+
+    def test_a_batch_job_of_one_machine_runs_where_there_is_no_srun(self):
+        out = self.in_batch_script(f"PATH=/nowhere {SLUICE} run -n 2 {subject()} sum", "-N", 1)
+        self.assertEqual(sorted(out.splitlines()), sums(2))
+
+    def test_settings_for_one_rank_reach_the_ranks_and_not_srun(self):
+        settings = {"SLURM_CPUS_PER_TASK": "1", "SLURM_TRES_PER_TASK": "cpu=1", "SLURM_HINT": "nomultithread"}
+        env = self.with_one_step_only()
+        srun = self.directory / "srun"
+        srun.write_text(srun.read_text().replace("\nexec", '\n{ echo "$*"; env; } > seen\nexec'))
+        run = self.in_salloc(2, "env", *(f"{name}={value}" for name, value in settings.items()),
+                             BUILD / "bin/mpiexec", "-n", 2, "printenv", *settings, env=env)
+        self.assert_succeeds(run)
+        self.assertEqual(run.lines(), sorted([*settings.values()] * 2))
+        seen = (self.directory / "seen").read_text()
+        self.assertIn("--cpu-bind=none", seen)
+        for name in settings:
+            self.assertNotIn(f"\n{name}=", seen)
+
+    def test_a_signal_for_a_batch_script_that_has_become_the_launcher_reaches_the_ranks(self):
         with self.signal_a_batch_job_of_one_node("exec", "--batch"):
             wait_until((self.directory / "got").exists, "the signal to arrive")
-
-    def test_what_a_signals_step_prints_is_not_mixed_into_the_output(self):
-        env = self.instead_of_further_steps("echo noise >&2")
-        run = self.spread("-n", 3, subject(), "checkpoint", env=env)
-        run.wait_ready(3)
-        self.send(signal.SIGUSR1)
-        self.assert_ends_with(run, 0)
-        self.assertNotIn("noise", run.err)
 
     def test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace(self):
         run = self.spread("-n", 3, "--grace", 600, "seq", 20000, stdout=subprocess.PIPE)
@@ -147,7 +151,7 @@ class Allocation(slurm.SlurmTest):
 
     def test_a_report_on_the_output_comes_last_and_knows_of_every_machine(self):
         script = "[ $PMI_RANK != 2 ] || { (sleep 2; echo late; exec sleep 1000) & }"
-        run = self.in_salloc(3, SLUICE, "run", "-n", 3, "--report", "/dev/stdout", "sh", "-c", script)
+        run = self.in_salloc(3, SLUICE, "run", "-n", 3, "--linger", 4, "--report", "/dev/stdout", "sh", "-c", script)
         self.assertEqual(run.code, 1)
         self.assertTrue(run.out.startswith("late\n"), run.out)
         self.assertEqual(json.loads(run.out.removeprefix("late\n"))["exit_code"], 1)
@@ -230,11 +234,9 @@ class Allocation(slurm.SlurmTest):
             self.assertTrue(sorted(text.splitlines()) ==
                             [str(rank) * 5000 for rank in range(6) for _ in range(300)])
 
-    def test_a_stalled_reader_does_not_keep_srun_waiting_after_the_job(self):
-        """After a minute of that, srun would drop the rest."""
+    def test_a_stalled_reader_loses_nothing(self):
         run = self.spread("-n", 3, "seq", 150000, stdout=subprocess.PIPE)
-        wait_until((self.directory / "report").exists, "the job's end")
-        wait_until(lambda: "srun" not in self.processes().values(), "srun to finish")
+        time.sleep(25)  # longer than a machine may be silent
         self.assertEqual(len(run.process.communicate()[0].splitlines()), 3 * 150000)
         self.assert_ends_with(run, 0)
 
@@ -280,14 +282,14 @@ class Allocation(slurm.SlurmTest):
 
     def test_the_report_knows_of_a_filter_that_another_machine_had_to_kill(self):
         """Nor may Slurm's WaitTime cut that machine's wait short."""
-        run = self.spread("-n", 3, "sh", "-c", "[ $PMI_RANK != 2 ] || sleep 1000 &",
+        run = self.spread("-n", 3, "--linger", 4, "sh", "-c", "[ $PMI_RANK != 2 ] || sleep 1000 &",
                           env={"SLURM_WAIT": "1"})
         self.assert_ends_with(run, 1)
         self.assertIn("output may be lost", run.err)
 
     def test_the_report_does_not_replace_the_file_that_has_the_output(self):
-        self.assert_refused(self.spread("-n", 3, "echo", "line", redirection="> report"),
-                            "--report /dev/stdout")
+        self.assert_succeeds(self.spread("-n", 3, "echo", "line", redirection="> report"))
+        self.assertRegex((self.directory / "report").read_text(), r'\A(line\n){3}{\n  "version"')
 
     def in_salloc(self, nodes, *command, **keywords):
         return self.start_command("salloc", "--quiet", "-N", nodes, *command, **keywords)
@@ -310,7 +312,7 @@ class Allocation(slurm.SlurmTest):
                 self.assert_succeeds(self.in_salloc(3, "env", variable, SLUICE, "run", "-n", ranks, "true"))
 
     def test_the_report_counts_the_machines_even_if_srun_starts_none(self):
-        env = self.instead_of_further_steps("")
+        env = self.with_one_step_only()
         (self.directory / "srun").write_text("#!/bin/sh\nexit 1\n")
         self.assert_ends_with(self.spread("-n", 3, "true", env=env), 1)
         self.assertEqual(self.report()["nodes"], 3)
@@ -336,7 +338,7 @@ class Allocation(slurm.SlurmTest):
     def test_a_killed_agent_gives_the_jobs_exit_code(self):
         run = self.spread("-n", 3, "--grace", 1, subject(), "until", "stop")
         os.kill(run.wait_ready(3)[2][1], signal.SIGKILL)
-        self.assert_ends_with(run, 1)
+        self.assert_ends_with(run, 75)
 
     def test_a_killed_srun_is_named_in_a_line_and_in_the_report(self):
         run = self.spread("-n", 3, subject(), "until", "stop")

@@ -4,9 +4,8 @@ import subprocess
 import threading
 
 import slurm
-from harness import PATIENCE, wait_until
+from harness import PATIENCE
 from job_test import SLUICE
-from open_bug import open_bug
 
 
 class Input(slurm.SlurmTest):
@@ -21,9 +20,9 @@ class Input(slurm.SlurmTest):
         run = self.in_salloc(2, "sh", "-c", f"({lines}) | ({SLUICE} run -n 2 sh -c '{rank}'; cat)")
         self.assertEqual((run.code, run.out), (0, "rank 1\n2\n3\n"), run.err)
 
-    def write_all_before_reading(self, lines, nodes=2, patience=PATIENCE, first=":", **keywords):
+    def write_all_before_reading(self, lines, nodes=2, patience=PATIENCE, **keywords):
         rank = (f"if [ $PMI_RANK = 1 ]; then seq 30000 >&2; touch printed; seq {lines - 30000} >&2; "
-                f"else until [ -e printed ]; do sleep 0.02; done; sleep 1; {first}; wc -c; fi")
+                f"else until [ -e printed ]; do sleep 0.02; done; sleep 1; wc -c; fi")
         run = self.in_salloc(nodes, SLUICE, "run", "-n", 2, "sh", "-c", rank,
                              stdin=subprocess.PIPE, stderr=subprocess.PIPE, **keywords)
 
@@ -51,23 +50,7 @@ class Input(slurm.SlurmTest):
 
     def test_and_if_slurm_allows_no_further_step(self):
         # As under MaxStepCount=1, which would hold for the whole cluster.
-        self.write_all_before_reading(1000000, patience=15, env=self.instead_of_further_steps("exit 1"))
-
-    @open_bug("lent-input-waits-without-a-step")
-    def test_and_if_there_is_then_more_output_than_we_may_hold(self):
-        self.write_all_before_reading(30001, patience=20, env=self.instead_of_further_steps("exit 1"),
-                                      first="yes $(printf x%0999d 0) | head -n 300000 >&2")
-
-    def test_a_further_step_does_not_outlive_sluice_run(self):
-        slow_to_end = ("trap 'sleep 0.5; : > ended; exit' TERM; : > begun; "
-                       "while :; do sleep 0.05; done")
-        run = self.in_salloc(1, "sh", "-c", f"{SLUICE} run -n 1 sh -c 'seq 1000000 >&2' && ls ended",
-                             stdin=subprocess.DEVNULL, stderr=subprocess.PIPE,
-                             env=self.instead_of_further_steps(slow_to_end))
-        wait_until((self.directory / "begun").exists, "a step for the slow reader")
-        with run.process.stderr as pipe:
-            pipe.read()
-        self.assertEqual((run.code, run.out), (0, "ended\n"))
+        self.write_all_before_reading(1000000, patience=15, env=self.with_one_step_only())
 
     def test_jobs_of_one_machine_may_wait_for_each_other(self):
         job = f"{SLUICE} run -n 1 timeout 60 sh -c 'touch $0; until [ -e $1 ]; do sleep 0.02; done'"

@@ -36,9 +36,9 @@ class Slurm(Nested, slurm.SlurmTest):
             with self.subTest(protocol):
                 self.assert_no_job(srun(protocol), (*MPIEXEC, "-pmi-port"), CONTAINER)
 
-    def test_nor_is_one_seen_that_is_further_up(self):
-        self.assert_separate_jobs((*MPIEXEC, "-pmi-port"), srun("pmi2"), CONTAINER)
-        self.assert_separate_jobs((*srun("pmi2"), "-n", 1, *MPIEXEC, "-pmi-port"), MPIEXEC, CONTAINER)
+    def test_an_outer_pmi_port_is_refused_until_it_is_unset(self):
+        self.assert_no_job((*MPIEXEC, "-pmi-port"), srun("pmi2"), CONTAINER)
+        self.assert_separate_jobs((*MPIEXEC, "-pmi-port"), ("env", "-u", "PMI_PORT", *srun("pmi2")), CONTAINER)
 
     def test_an_srun_that_cannot_be_joined_does_not_lead_to_the_outer_launcher(self):
         for outer in (MPIRUN, srun("pmix")):

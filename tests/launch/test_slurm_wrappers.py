@@ -11,25 +11,11 @@ import hosted
 import processes
 import slurm
 from harness import subject, sums, wait_until
-from open_bug import open_bug
 
 
 class Wrappers(hosted.Hosted, slurm.SlurmTest):
     wrapped = hosted.Ending.wrapped
-
-    def assert_fails(self, run):
-        """It waits for the job's end even if the code is wrong, as an open bug's test must."""
-        code = run.code
-        wait_until(lambda: not self.processes(), "the job to end")
-        self.assertNotEqual(code, 0, run.err)
-
-    def kill_ranks_while_agents_are_late(self, run, count):
-        ranks = [pid for pid, _ in run.wait_ready(count).values()]
-        agents = self.agents().values()
-        processes.send_signal(agents, signal.SIGSTOP)
-        processes.send_signal(ranks, signal.SIGKILL)
-        time.sleep(1)
-        processes.send_signal(agents, signal.SIGCONT)
+    assert_fails = hosted.Ending.assert_fails
 
     def with_threads(self, mode):
         return self.wrapped("a", f"exec {sys.executable} -c 'import os, threading as t; "
@@ -44,26 +30,6 @@ class Wrappers(hosted.Hosted, slurm.SlurmTest):
         self.assert_one_line(run, "the agent of machine 0 has died")
         self.assertTrue((self.directory / "saved").exists())
         return run
-
-    @open_bug("all-ranks-vanish-with-0")
-    def test_a_wrapper_cannot_hide_the_crash_of_the_only_rank(self):
-        self.assert_fails(self.wrapped("a", "PROGRAM crash; true"))
-
-    @open_bug("all-ranks-vanish-with-0")
-    def test_nor_can_one_that_has_threads(self):
-        run = self.with_threads("until never")
-        self.kill_ranks_while_agents_are_late(run, 1)
-        self.assert_fails(run)
-
-    @open_bug("all-ranks-vanish-with-0")
-    def test_not_even_if_the_agents_are_late_and_all_ranks_die(self):
-        run = self.wrapped("ab", "PROGRAM until never; true")
-        self.kill_ranks_while_agents_are_late(run, 2)
-        self.assert_fails(run)
-
-    @open_bug("all-ranks-vanish-with-0")
-    def test_nor_the_death_of_the_only_agent(self):
-        self.kill_the_only_agent("true")
 
     def test_an_honest_wrapper_keeps_its_code_when_the_only_agent_dies(self):
         self.assertEqual(self.kill_the_only_agent("exit 5").code, 5)

@@ -61,7 +61,7 @@ class OtherChildrenOfAWrapper(WatchedTest):
         self.go()
         awaited = self.start_watched("sh", "-c", f"sh -c 'kill -STOP $$'; exec {WATCHED} running")
         idle = self.start_watched("sh", "-c", f"sleep 100 & kill -STOP $!; sleep {OVER_THE_LIMIT}; "
-                                  f"{WATCHED} running; kill -KILL $!")
+                                  f"{WATCHED} running; kill $!; kill -CONT $!")
         self.assert_fatal(awaited, "has been stopped")
         self.assert_finished(idle)
 

@@ -38,7 +38,7 @@ class StoppedAgent(LaunchTest):
             for _, agent in run.wait_ready(2).values():
                 os.kill(agent, signal.SIGSTOP)
         for run in runs:
-            self.assert_fatal(run, "the agent of machine ", "has been stopped", code=1)
+            self.assert_fatal(run, "the agent of machine ", "has been stopped", code=75)
 
     def test_one_line_says_what_and_when_though_the_agent_comes_back(self):
         run = self.start("-n", 3, subject(), "until", "never")

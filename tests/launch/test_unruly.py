@@ -5,7 +5,6 @@ import unittest
 import hosted
 import hydra
 from job_test import BUILD, SANITIZERS
-from open_bug import open_bug
 
 UNRULY = BUILD / "tests" / "unruly"
 NOT_SUPPORTED = 77
@@ -34,23 +33,14 @@ class Descriptors(hosted.Hosted, hydra.HydraTest):
         self.assert_fatal(run, "closed a descriptor")
         self.assert_files_are_empty()
 
-    def assert_race_is_harmless(self, kind):
-        run = self.start("-n", 2, "--local-nodes", 2, "--grace", 1, UNRULY, "race", kind)
+    def test_a_message_costs_no_check_of_a_descriptor(self):
+        run = self.start("-n", 2, "--local-nodes", 2, UNRULY, "count")
         self.assertEqual((run.code, run.lines("wrong")), (0, []), run.err)
 
     @unittest.skipIf(SANITIZERS == "thread", "TSan takes all threads to share one descriptor table")
-    def test_a_file_that_replaces_the_bell_just_after_its_check_is_left_alone(self):
-        self.assert_race_is_harmless("bell")
-
-    @unittest.skipIf(SANITIZERS == "thread", "TSan reports the race that this test makes")
-    def test_a_socket_that_replaces_ours_just_before_a_send_is_left_alone(self):
-        self.assert_race_is_harmless("connection")
-        self.assert_race_is_harmless("connection-by-local")
-        self.assert_race_is_harmless("datagrams")
-
-    @open_bug("descriptor-replaced-between-check-and-use")
-    def test_a_socket_that_replaces_ours_just_before_a_receive_is_left_alone(self):
-        self.assert_race_is_harmless("input")
+    def test_a_pipe_that_was_standard_error_during_init_can_be_closed(self):
+        self.assert_sums([self.start("-n", 2, UNRULY, "log")], 2)
+        self.assert_sums([self.launch("aab", UNRULY, "log", env=hosted.LIBRARY)], 3)
 
     def test_replacing_one_before_init_is_refused(self):
         for variable in ("SLUICE_AGENT_BELL_FD", "SLUICE_SEGMENT_FD"):

@@ -1,12 +1,38 @@
-"""`sluice status --watch --join` on a host that loses its network."""
+"""`sluice status --watch` succeeds only on the job's word."""
+
+import signal
 
 import network
 from harness import SECRET, LaunchTest, subject, wait_until
-from job_test import SLUICE
-from open_bug import open_bug
+from job_test import SLUICE, free_port
 
 
 class Watch(LaunchTest):
+    def each_watched_job(self, *program):
+        port = free_port()
+        for form, where in (((), ()), (("--local-nodes", 2), ()),
+                            (("--nodes", 1, "--node-id", 0, "--join", f"127.0.0.1:{port}"),
+                             ("--join", f"127.0.0.1:{port}"))):
+            (self.directory / "stop").unlink(missing_ok=True)
+            run = self.start("-n", 2, *form, *program, env={"SLUICE_SECRET": SECRET})
+            run.wait_ready(2)
+            watch = self.start_command(SLUICE, "status", "--watch", *where, env={"SLUICE_SECRET": SECRET})
+            wait_until(lambda: watch.out, "the first status")
+            yield run, watch
+
+    def test_it_exits_with_the_jobs_code(self):
+        for code in 0, 9:
+            for run, watch in self.each_watched_job("sh", "-c", f"{subject()} until stop; exit {code}"):
+                (self.directory / "stop").touch()
+                self.assertEqual((run.code, watch.code), (code, code), watch.err)
+
+    def test_a_job_that_vanishes_is_no_success(self):
+        for run, watch in self.each_watched_job(subject(), "until", "stop"):
+            run.signal_every_process(signal.SIGSTOP)
+            run.signal_every_process(signal.SIGKILL)
+            self.assertEqual(watch.code, 1)
+            self.assertIn("has not said how it ended", watch.err)
+
     def test_a_lost_link_is_not_the_jobs_end(self):
         hosts = network.Network(2)
         for holder in hosts.holders:
@@ -28,8 +54,7 @@ class Watch(LaunchTest):
         self.assertEqual(watch.code, 0)
         self.assertIn("the job has ended", watch.err)
 
-    @open_bug("status-watch-says-running-job-ended")
-    def test_nor_is_a_firewalls_refusal(self):
+    def test_a_firewalls_refusal_is_not_the_jobs_end(self):
         network.isolate()
         try:
             for run in [self.start_node(node, 2, 7000, "-n", 2, subject(), "until", "stop") for node in range(2)]:
@@ -42,5 +67,8 @@ class Watch(LaunchTest):
             }""")
             wait_until(lambda: watch.err, "a line")
             self.assertNotIn("has ended", watch.err)
+            (self.directory / "stop").touch()
+            self.assertEqual(watch.code, 0, watch.err)
         finally:
+            network.run("nft", "flush", "table", "ip", "firewall")
             self.kill_what_is_left()

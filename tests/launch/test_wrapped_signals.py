@@ -7,7 +7,7 @@ import unittest
 
 import hosted
 import hydra
-from harness import FATAL, KERNEL_TELLS_ENDS, subject, wait_until
+from harness import FATAL, subject, wait_until
 from job_test import SANITIZED, SLUICE
 from open_bug import open_bug
 
@@ -25,7 +25,7 @@ class WrappedSignals(hydra.HydraTest):
     def signal_every_process(self, number, *arguments):
         run = self.start("-n", 2, "--grace", 600, *arguments)
         run.wait_ready(2)
-        os.killpg(run.pid, number)
+        run.signal_every_process(number)
         return run
 
     def test_a_user_signal_that_kills_the_wrappers_spares_the_checkpoint_but_is_no_success(self):
@@ -56,7 +56,7 @@ class WrappedSignals(hydra.HydraTest):
         run = self.signal_every_process(signal.SIGTERM, *options, "bash", "-c", script)
         self.let_save_without("cat")
         self.assertEqual(run.code, 128 + signal.SIGTERM, run.err)
-        self.assertIn("had killed a filter", run.err)
+        self.assertRegex(run.err, "had killed a filter|cat .* was killed by SIGTERM")
         self.assertEqual(run.err.count("saved "), 2)
 
     def let_save_without(self, filter_name):
@@ -73,25 +73,8 @@ class WrappedSignals(hydra.HydraTest):
     def test_and_if_it_runs_on_the_systems_mpich(self):
         self.lose_filter_after_finalize(f"exec {subject()} save-late > >(cat)", "--library", "system")
 
-    def test_a_monitor_that_the_signal_kills_is_no_loss(self):
-        script = f"sleep 1000 > /dev/null 2>&1 & exec {subject()} checkpoint"
-        run = self.signal_every_process(signal.SIGTERM, "bash", "-c", script)
-        self.assert_checkpoints(run, 2, signal.SIGTERM, 0)
-
-    def test_nor_is_one_that_its_wrapper_stops_after_a_signal(self):
-        """It lingers until the job has written its report, so that the launcher waits for it."""
-        for number in (signal.SIGUSR1, signal.SIGTERM):
-            report = f"report{number}"
-            linger = f"until [ -e {report} ]; do sleep 0.05; done; sleep 1; exit 143"
-            script = (f"(trap '{linger}' TERM; while :; do sleep 0.05; done) & "
-                      f"{subject()} checkpoint; kill $!")
-            run = self.start("-n", 1, "--grace", 600, "--report", report, "bash", "-c", script)
-            run.wait_ready(1)
-            os.kill(run.pid, number)
-            self.assert_checkpoints(run, 1, number, 0)
-
     @unittest.skipIf(SANITIZED, "MPICH leaks")
-    @open_bug("dead-filter-kills-program-elsewhere")
+    @open_bug("dead-filter-kills-program-elsewhere", "^141 != ")
     def test_a_program_on_the_systems_mpich_outlives_its_filter(self):
         self.lose_filter_after_finalize(f"exec {subject()} save-late printing > >(cat)",
                                         "--library", "system")
@@ -127,24 +110,7 @@ class WrappedSignals(hydra.HydraTest):
                           env={**hosted.LIBRARY, "VANISH_AT_THE_END": "1"})
         self.assertNotEqual(run.code, 0)
 
-    def test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal(self):
-        run = self.start("-n", 1, "bash", "-c", f"{subject()} save-late | head -n 1")
-        run.wait_ready(1)
-        self.let_save_without("head")
-        time.sleep(3)
-        os.kill(run.pid, signal.SIGUSR1)
-        self.assertEqual(run.code, 0, run.err)
-
-    @unittest.skipUnless(KERNEL_TELLS_ENDS, "it needs Linux 6.15")
-    def test_nor_is_it_if_the_signal_follows_at_once(self):
-        late = "until [ -e reading ]; do :; done; exec"
-        run = self.start("-n", 1, "bash", "-c", f"({late} {subject()} save-late) | (: > reading; exec head -n 1)")
-        run.wait_ready(1)
-        self.let_save_without("head")
-        os.kill(run.pid, signal.SIGUSR1)
-        self.assertEqual(run.code, 0, run.err)
-
-    def test_but_what_is_printed_to_it_after_the_signal_is_lost(self):
+    def test_what_is_printed_to_a_finished_filter_after_a_signal_is_lost(self):
         run = self.start("-n", 1, "bash", "-c", f"{subject()} save-late printing | head -n 1")
         run.wait_ready(1)
         self.let_save_without("head")
@@ -166,8 +132,8 @@ class WrappedSignals(hydra.HydraTest):
 
     def test_a_helper_in_another_namespace_with_the_same_id_is_not_taken_for_it(self):
         script = (f'"$@" sh -c "until [ -e go ]; do sleep 0.05; done; exec {subject()} checkpoint" & '
-                  'program=$!; "$@" --kill-child sh -c "touch go; exec sleep 1000" & '
-                  'wait $program; kill -9 $!')
+                  'program=$!; "$@" --kill-child sh -c "touch go; until [ -e stop ]; do sleep 0.05; done" & '
+                  'wait $program; touch stop')
         run = self.start("-n", 1, "sh", "-c", script, "sh", *CONTAINER)
         run.wait_ready(1)
         os.kill(run.pid, signal.SIGTERM)

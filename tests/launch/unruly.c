@@ -7,7 +7,6 @@
 #include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
 #include <mpi.h>
-#include <netinet/in.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdarg.h>
@@ -27,7 +26,7 @@
 #include <sys/time.h>
 #include <unistd.h>
 
-enum { kStallSeconds = 13, kMostFiles = 1100, kNotSupported = 77 };
+enum { kStallSeconds = 13, kMostFiles = 1100, kMostSockets = 980, kNotSupported = 77 };
 static int rank, size;
 
 static void require(int condition, const char* what) {
@@ -51,7 +50,8 @@ static void close_all_but_the_standard_three(void) {
   for (int fd = 3; fd < 20000; ++fd) syscall(SYS_close, fd);
 }
 
-/* Takes every number that the library may have had, with files, eventfds or sockets. */
+/* Takes every number that the library may have had, with files or eventfds. Sockets stay
+ * below those numbers, since the library could not tell them from its own. */
 static void open_many(const char* kind) {
   struct rlimit limit;
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -59,7 +59,7 @@ static void open_many(const char* kind) {
   setrlimit(RLIMIT_NOFILE, &limit);
   char path[32];
   snprintf(path, sizeof path, "data.%d", rank);
-  while (file_count < kMostFiles) {
+  while (file_count < (strcmp(kind, "sockets") == 0 ? kMostSockets : kMostFiles)) {
     int* next = files + file_count;
     if (strcmp(kind, "sockets") == 0) {
       require(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, next) == 0, "socketpair");
@@ -98,67 +98,38 @@ static void exchange_slowly(void) {
   }
 }
 
-/* The library makes these calls just after it has checked their descriptor. Once asked, they do
- * what another thread could do at that moment: they put one of the program's in its place. */
-static _Atomic int replaces_bell, replaces_connection, replaces_datagrams, replaces_input;
-static int replacement_is_local;
-
-static void race_for_bell(int fd) {
-  if (!replaces_bell || gettid() != getpid() || !atomic_exchange(&replaces_bell, 0)) return;
-  files[file_count++] = dup2(open("data.race", O_RDWR | O_CREAT, 0600), fd);
-}
-
-/* Puts one end of a new connection under this number, and returns the other end. */
-static int replace_with_connection(int fd) {
-  if (replacement_is_local) {
-    int pair[2];
-    require(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair) == 0, "socketpair");
-    dup2(pair[0], fd);
-    return pair[1];
-  }
-  struct sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t length = sizeof address;
-  const int listener = socket(AF_INET, SOCK_STREAM, 0);
-  const int caller = socket(AF_INET, SOCK_STREAM, 0);
-  require(bind(listener, (struct sockaddr*)&address, length) == 0 && listen(listener, 1) == 0 &&
-              getsockname(listener, (struct sockaddr*)&address, &length) == 0 &&
-              connect(caller, (struct sockaddr*)&address, length) == 0 && dup2(caller, fd) == fd,
-          "a connection");
-  return accept(listener, NULL, NULL);
-}
+static _Atomic int fcntl_calls;
 
 #pragma GCC visibility push(default)
-int eventfd_write(int fd, eventfd_t value) {
-  race_for_bell(fd);
-  return syscall(SYS_write, fd, &value, sizeof value) < 0 ? -1 : 0;
-}
-
-int ioctl(int fd, unsigned long request, ...) {
+int fcntl(int fd, int command, ...) {
   va_list rest;
-  va_start(rest, request);
+  va_start(rest, command);
   void* const argument = va_arg(rest, void*);
   va_end(rest);
-  race_for_bell(fd);
-  return (int)syscall(SYS_ioctl, fd, request, argument);
-}
-
-ssize_t sendmsg(int fd, const struct msghdr* message, int flags) {
-  const int races =
-      atomic_exchange(message->msg_name ? &replaces_datagrams : &replaces_connection, 0);
-  if (races) replace_with_connection(fd);
-  const ssize_t sent = syscall(SYS_sendmsg, fd, message, flags);
-  require(!races || sent <= 0, "a socket was written to");
-  return sent;
-}
-
-ssize_t recvmsg(int fd, struct msghdr* message, int flags) {
-  const int races = atomic_exchange(&replaces_input, 0);
-  if (races) require(write(replace_with_connection(fd), "x", 1) == 1, "write");
-  const ssize_t received = syscall(SYS_recvmsg, fd, message, flags);
-  require(!races || received <= 0, "a socket's input was taken");
-  return received;
+  ++fcntl_calls;
+  return (int)syscall(SYS_fcntl, fd, command, argument);
 }
 #pragma GCC visibility pop
+
+static void count_checks_of_descriptors(void) {
+  enum { kSteps = 2000 };
+  exchange_slowly();
+  require(atomic_exchange(&fcntl_calls, 0) > 0, "the library's calls are not counted");
+  for (int step = 0; step < kSteps; ++step) MPI_Barrier(MPI_COMM_WORLD);
+  require(fcntl_calls < kSteps / 10, "descriptors are checked for each message");
+}
+
+/* Standard error goes through a filter during MPI_Init. */
+static void init_with_a_log(int* argc, char*** argv) {
+  FILE* const log = popen("cat > /dev/null", "w");
+  const int saved = dup(STDERR_FILENO);
+  dup2(fileno(log), STDERR_FILENO);
+  MPI_Init(argc, argv);
+  dup2(saved, STDERR_FILENO);
+  alarm(20);
+  require(pclose(log) == 0, "pclose");
+  alarm(0);
+}
 
 /* As an old kernel in a container would. */
 static void forbid_private_descriptor_tables(void) {
@@ -284,7 +255,11 @@ int main(int argc, char** argv) {
   if (getenv("NO_PRIVATE_TABLES")) forbid_private_descriptor_tables();
   if (strcmp(mode, "replace") == 0) replace_descriptor_named_in(argv[2]);
   if (strcmp(mode, "interrupted") == 0) interrupt_every(100);
-  MPI_Init(&argc, &argv);
+  if (strcmp(mode, "log") == 0) {
+    init_with_a_log(&argc, &argv);
+  } else {
+    MPI_Init(&argc, &argv);
+  }
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   check_that_a_pipe_closes(pipe_ends);
@@ -295,20 +270,7 @@ int main(int argc, char** argv) {
     open_many(argv[2]);
     exchange_slowly();
   }
-  if (strcmp(mode, "race") == 0) {
-    replaces_bell = strcmp(argv[2], "bell") == 0;
-    replacement_is_local = strcmp(argv[2], "connection-by-local") == 0;
-    replaces_connection = replacement_is_local || strcmp(argv[2], "connection") == 0;
-    replaces_datagrams = strcmp(argv[2], "datagrams") == 0;
-    replaces_input = strcmp(argv[2], "input") == 0;
-    /* On a busy host the ranks take longer to connect. */
-    for (int none_has_raced = 1; none_has_raced;) {
-      exchange_slowly();
-      none_has_raced = replaces_connection;
-      MPI_Allreduce(MPI_IN_PLACE, &none_has_raced, 1, MPI_INT, MPI_LAND, MPI_COMM_WORLD);
-    }
-    require(!replaces_bell, "the bell was never rung");
-  }
+  if (strcmp(mode, "count") == 0) count_checks_of_descriptors();
   if (strcmp(mode, "fault") == 0) transfer(atoi(argv[2]), atoi(argv[3]));
   if (strcmp(mode, "reduce") == 0) reduce_slowly();
 

@@ -32,12 +32,23 @@ std::string StatusField(const std::filesystem::path& process, const std::string&
   return word;
 }
 
+bool IsInSluice(void (*handler)(int)) {
+  Dl_info its{};
+  Dl_info ours{};
+  return dladdr(reinterpret_cast<void*>(handler), &its) != 0 &&
+         dladdr(dlsym(RTLD_NEXT, "PMPI_Init"), &ours) != 0 && its.dli_fbase == ours.dli_fbase;
+}
+
 std::vector<void (*)(int)> Handlers() {
   std::vector<void (*)(int)> handlers;
   for (int signal = 1; signal < 32; ++signal) {
+    // There Sluice itself takes this one: see rank/hosted/death_notice.h.
+    if (signal == SIGUSR1 && std::getenv("TEST_UNDER_HYDRA")) continue;
     struct sigaction action {};
     sigaction(signal, nullptr, &action);
-    handlers.push_back(action.sa_handler);
+    // Sluice takes this one if nobody has: see mpi/environment/bad_buffers.h.
+    const bool is_ours = signal == SIGSEGV && IsInSluice(action.sa_handler);
+    handlers.push_back(is_ours ? SIG_DFL : action.sa_handler);
   }
   return handlers;
 }

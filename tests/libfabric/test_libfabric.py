@@ -10,7 +10,7 @@ import socket
 import subprocess
 import sys
 import time
-from unittest import mock
+from unittest import mock, skipUnless
 
 import processes
 from job_test import BUILD, HYDRA, KIB, MIB, SANITIZED, SOURCE, JobTest, sluice_run
@@ -32,6 +32,12 @@ def environment(**variables):
 def stand_in(fault=""):
     """Jobs that start meanwhile load faulty_libfabric.cpp in place of the library."""
     return environment(LD_LIBRARY_PATH=str(BUILD / "tests" / "faulty"), TEST_FABRIC_FAULT=fault)
+
+
+def with_libfabric_2(test):
+    """Debian 12 has 1.17. tools/test-newest-gcc names the prefix of a later one."""
+    prefix = os.environ.get("TEST_LIBFABRIC_2")
+    return skipUnless(prefix, "it needs TEST_LIBFABRIC_2")(environment(LD_LIBRARY_PATH=f"{prefix}/lib")(test))
 
 
 def for_each_provider(test):
@@ -84,6 +90,14 @@ class Start(LibfabricTest):
         with environment(FI_PROVIDER="net,tcp,ofi_rxm"):
             self.assert_refused("no RDMA device.*name a provider", bulk="libfabric")
 
+    @with_libfabric_2
+    def test_libfabric_2_has_the_provider_that_we_advise(self):
+        with environment(FI_PROVIDER="net,tcp,ofi_rxm"):
+            advice = re.search(r"libfabric:\w+", self.failure("signals", bulk="libfabric"))[0]
+        with environment(SLUICE_BULK=advice):
+            report = self.run_job("libfabric_scenes", "signals", ranks=2, nodes=2)
+        self.assertGreater(report["bulk_bytes"]["libfabric"], 0)
+
     @for_each_provider
     def test_too_little_locked_memory(self):
         with stand_in("locked"):
@@ -94,7 +108,8 @@ class Start(LibfabricTest):
         self.assert_refused("--bulk must be tcp, libfabric or", bulk="verbs")
 
     def test_under_another_launcher(self):
-        with environment(SLUICE_BULK=f"libfabric:{PROVIDERS[0]}", SLUICE_REPORT="report.json"):
+        with environment(SLUICE_BULK=f"libfabric:{PROVIDERS[0]}", SLUICE_REPORT="report.json",
+                         TEST_UNDER_HYDRA="1"):
             subprocess.run([*HYDRA, "-hosts", "a,b", "-n", "2", BUILD / "tests" / "libfabric_scenes",
                             "signals"], cwd=self.scratch, stdin=subprocess.DEVNULL, timeout=120,
                            check=True)
@@ -209,7 +224,7 @@ class Strangers(LibfabricTest):
     def test_idle_callers_at_the_providers_ports_do_no_harm(self):
         self.run_beside_idle_callers()
 
-    @open_bug("stranger-on-the-fabric")
+    @open_bug("stranger-on-the-fabric", "^1 != 0")
     def test_callers_at_a_provider_whose_connections_we_do_not_count_do_no_harm(self):
         """`sockets` stands in for those that need a device."""
         with environment(SLUICE_BULK="libfabric:sockets"):
@@ -234,6 +249,13 @@ class Strangers(LibfabricTest):
     @for_each_provider
     def test_nor_do_tagged_ones_at_the_other_port(self):
         self.check_that_messages_take_no_memory(1, "tagged")
+
+    @with_libfabric_2
+    def test_libfabric_2_keeps_no_flood_while_it_closes_an_endpoint(self):
+        """It kept one in about half of all jobs."""
+        with environment(SLUICE_BULK="libfabric:tcp;ofi_rxm"):
+            for port, kind in 3 * ((0, "plain"), (1, "tagged")):
+                self.check_that_messages_take_no_memory(port, kind)
 
     def test_nor_do_connections_that_get_past_the_handshake(self):
         descriptors = 20_000

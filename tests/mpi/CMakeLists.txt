@@ -58,6 +58,8 @@ endforeach()
 set_target_properties(mpi_test_loads_a_plugin PROPERTIES ENABLE_EXPORTS ON)
 
 add_mpi_test(throwing_handler -n 1 ${CMAKE_CURRENT_BINARY_DIR}/throwing_handler)
+add_mpi_test(newer_calls -n 4 ${CMAKE_CURRENT_BINARY_DIR}/newer_calls)
+add_mpi_test(newer_calls.nodes_small_pool -n 4 --local-nodes 3 --pool 16K ${CMAKE_CURRENT_BINARY_DIR}/newer_calls)
 
 # It moves gigabytes, which would take too long under TSan and shows nothing about threads.
 if(NOT SLUICE_SANITIZE STREQUAL thread)

@@ -11,6 +11,7 @@ from job_test import BUILD, HYDRA, SANITIZED, SLUICE, SOURCE, scratch_folder
 from open_bug import open_bug
 
 HEADERS = SOURCE / "include/sluice_mpi"
+DECLARATIONS = BUILD / "include/sluice_mpi/functions.h"
 LIBRARY = BUILD / "lib/libmpich.so.12"
 
 
@@ -23,10 +24,6 @@ def run(*command, check=True, **options):
 
 def sluice_run(ranks, *command, **options):
     return run(SLUICE, "run", "-n", str(ranks), *command, **options)
-
-
-def functions_in(header):
-    return set(re.findall(r"^SLUICE_FUNCTION\(\w+, (\w+),", (HEADERS / header).read_text(), re.M))
 
 
 def exports(library):
@@ -57,21 +54,18 @@ class Interface(InFolder):
 
     def test_prototypes_agree_with_mpichs(self):
         # A compiler refuses to see a function declared again with other types.
-        program = f"""
-            #include <mpi.h>
-            #define SLUICE_FUNCTION(result, name, parameters) result (MPI_##name) parameters;
-            #include "{HEADERS}/functions.h"
-            #include "{HEADERS}/unsupported.h"
-        """
+        declarations = re.findall(r"^(\w+) (MPI_\w+)(\(.*;)", DECLARATIONS.read_text(), re.M)
+        self.assertGreater(len(declarations), 600)
+        program = "#include <mpi.h>\n" + "".join("{} ({}){}\n".format(*parts) for parts in declarations)
         run("mpicc.mpich", "-fsyntax-only", "-xc", "-", input=program)
 
     def test_exports_are_mpichs_and_no_others(self):
         mpich = run("cc", "-print-file-name=libmpich.so.12").stdout.strip()
         ours = exports(LIBRARY)
         self.assertEqual({name for name in exports(mpich) if re.match("P?MPI_", name)} - ours, set())
-        declared = functions_in("functions.h") | functions_in("unsupported.h")
+        declared = set(re.findall(r" PMPI_(\w+)", DECLARATIONS.read_text()))
         self.assertEqual({name[5:] for name in ours if name.startswith("PMPI_")}, declared)
-        self.assertEqual({name for name in ours if not re.match("P?MPI[IRX]?_", name)}, set())
+        self.assertEqual({name for name in ours if not re.match("[PQ]?MPI[IRX]?_", name)}, set())
 
     def test_mpichs_fortran_and_cxx_layers_find_all_that_they_import(self):
         for layer in "libmpichfort.so.12", "libmpichcxx.so.12":
@@ -90,13 +84,11 @@ class Interface(InFolder):
             run("cc", f"-x{language}", f"-std={standard}", "-pedantic", "-Wall", "-Wextra",
                 "-Werror", "-fsyntax-only", BUILD / "include/mpi.h")
 
-    def test_the_document_lists_what_is_supported(self):
-        table = (SOURCE / "docs/mpi.md").read_text().split("## Supported")[1].split("\n## ")[0]
-        rows = [line for line in table.splitlines() if line.startswith("|")]
-        listed = {name for row in rows[2:] for name in row.split("|")[2].split()}
-        self.assertEqual(listed, functions_in("functions.h"))
+    def test_the_document_lists_what_is_refused(self):
+        table = run("python3", "-B", SOURCE / "src/mpi/interface/c_interface.py", "document").stdout
+        self.assertTrue(f"\n\n{table}\n" in (SOURCE / "docs/mpi.md").read_text(), f"it needs:\n{table}")
 
-    def test_all_others_refuse_by_name(self):
+    def test_refused_functions_fail_by_name(self):
         sluice_run(1, BUILD / "tests/mpi/unsupported")
 
     def test_datatypes_and_grids_come_out_as_with_mpich(self):
@@ -135,6 +127,17 @@ class Wrappers(InFolder):
         self.assertRegex(run(mpicc, "-show", "-cc=clang", "a.c").stdout, r"^clang -I.* a.c .*-lmpich$")
         self.assertNotIn("-lmpich", run(mpicc, "-compile-info").stdout)
         run(mpicc, "-v")
+
+    def test_they_answer_the_queries_of_mpich_and_of_open_mpi(self):
+        linking = f"-L{BUILD}/lib -Wl,-rpath,{BUILD}/lib -lmpich"
+        answers = {"-show-compile-info": f"-I{BUILD}/include", "-show-link-info": linking}
+        for part, answer in (("", f"cc -I{BUILD}/include {linking}"), (":compile", f"-I{BUILD}/include"),
+                             (":link", linking), (":command", "cc"), (":incdirs", f"{BUILD}/include"),
+                             (":libdirs", f"{BUILD}/lib"), (":libs", "mpich")):
+            answers[f"-showme{part}"] = answers[f"--showme{part}"] = answer
+        self.assertEqual({query: run(BUILD / "bin/mpicc", query).stdout.strip() for query in answers}, answers)
+        self.assertRegex(run(BUILD / "bin/mpicc", "--showme:version").stdout, r"^mpicc: Sluice \d")
+        self.assertIn("unknown query", run(BUILD / "bin/mpicc", "--showme:other", check=False).stderr)
 
     def test_cmake_finds_the_library_through_them(self):
         (self.folder / "CMakeLists.txt").write_text(
@@ -338,7 +341,7 @@ class CollectivesWithoutMemory(unittest.TestCase):
         self.run_case("hears", cwd=scratch_folder(self.addCleanup))
 
     def check_that_none_crashes(self, case, allocations):
-        """Ranks send datagrams only if each has a core."""
+        """Ranks use lanes only if each has a core."""
         folder = scratch_folder(self.addCleanup)
         for allowed in allocations:
             result = sluice_run(2, "--local-nodes", "2",
@@ -349,18 +352,18 @@ class CollectivesWithoutMemory(unittest.TestCase):
                 self.assertIn("out of memory", result.stderr, allowed)
 
     def test_a_rank_that_starts_its_cryptography_does_not_crash(self):
-        self.check_that_none_crashes("datagrams", range(0, 150, 3))
+        self.check_that_none_crashes("lanes", range(0, 150, 3))
 
     def test_nor_does_one_whose_program_has_loaded_openssl(self):
-        self.check_that_none_crashes("datagrams-with-openssl", range(0, 150, 6))
+        self.check_that_none_crashes("lanes-with-openssl", range(0, 150, 6))
 
     def test_nor_does_one_whose_c_library_finds_no_memory(self):
-        self.check_that_none_crashes("datagrams-with-openssl-calloc", range(4))
-        self.check_that_none_crashes("datagrams-calloc", range(8))
+        self.check_that_none_crashes("lanes-with-openssl-calloc", range(4))
+        self.check_that_none_crashes("lanes-calloc", range(8))
 
 
 class ProgramsOpenSsl(InFolder):
-    @open_bug("programs-openssl-started-too-early")
+    @open_bug("programs-openssl-started-too-early", "gave 1:")
     def test_it_takes_an_allocator_after_init_without_intels_library(self):
         """The program clears the AES bit in our library's note of the processor, if it has one."""
         symbols = re.findall(r"^(\w+) . (\w+)$", run("nm", LIBRARY).stdout, re.M)
@@ -381,7 +384,7 @@ class ProgramsOpenSsl(InFolder):
             input=program)
         sluice_run(2, "--local-nodes", "2", self.folder / "late")
 
-    @open_bug("openssl-crashes-without-memory")
+    @open_bug("openssl-crashes-without-memory", "killed by SIGSEGV")
     def test_it_does_not_crash_in_init_if_an_allocation_fails(self):
         """Intel's library is put out of use as above."""
         places = {name: int(place, 16) for place, name in
@@ -497,7 +500,6 @@ class ProgramsAllocator(InFolder):
             self.assertEqual(others, [])
             self.assertEqual({name for name in exports(library) if re.match("_Z|__cxa|__dyn", name)}, set())
 
-    @open_bug("programs-malloc-on-our-threads")
     def test_its_malloc_is_called_only_on_its_own_thread(self):
         self.assert_is_never_called(BUILD / "tests/mpi/own_malloc")
 
@@ -523,7 +525,7 @@ class Plugins(InFolder):
     def test_so_it_does_if_no_other_may_call_mpi(self):
         self.load_one("funneled")
 
-    @open_bug("init-hangs-beside-a-constructor")
+    @open_bug("init-hangs-beside-a-constructor", "gave 142:")
     def test_under_another_launcher_a_constructor_may_wait_for_the_thread_that_starts_mpi(self):
         plugin = """
             #include <mpi.h>

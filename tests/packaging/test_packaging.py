@@ -66,6 +66,25 @@ class Installed(Scratch):
             run(self.prefix / f"bin/{wrapper}.sluice", HELLO, "-o", self.directory / wrapper)
             self.assert_is_ours(self.directory / wrapper)
 
+    def test_the_module_gives_our_compilers_and_replaces_mpich_under_any_launcher(self):
+        ours, theirs = self.directory / "by_module", self.directory / "with_rpath"
+        folder = Path(run("cc", "-print-file-name=libmpich.so.12").strip()).parent
+        run("mpicc.mpich", HELLO, "-o", theirs, f"-Wl,--disable-new-dtags,-rpath,{folder}")
+        (modulefile,) = self.prefix.glob("share/modulefiles/sluice/*")
+        (site := self.directory / "modules").mkdir()
+        (site / "sluice").symlink_to(modulefile)
+        for modules in self.prefix / "share/modulefiles", site:
+            output = run("bash", "-ec", f"source /usr/share/modules/init/bash; module use {modules}; "
+                         f"module load sluice; mpicc {HELLO} -o {ours}; {' '.join(HYDRA)} -n 3 {theirs}")
+            self.assertIn("3 ranks on Sluice", output)
+            self.assert_is_ours(ours)
+
+    def test_every_link_of_the_installed_manual_leads_to_a_file(self):
+        targets = [page.parent / path for page in (self.prefix / "share/doc/sluice").rglob("*.md")
+                   for path in re.findall(r"\]\(([^)#:]+)[)#]", page.read_text())]
+        self.assertGreater(len(targets), 20)
+        self.assertEqual([target for target in targets if not target.exists()], [])
+
     def test_pkg_config(self):
         flags = run("pkg-config", "--cflags", "--libs", "sluice",
                     PKG_CONFIG_PATH=f"{self.prefix}/lib/pkgconfig")
@@ -113,11 +132,11 @@ class Installed(Scratch):
         launch = (self.prefix / "bin/sluice", "run", "-n", "2")
         mpich, open_mpi = (f"-DMPI_Fortran_COMPILER={shutil.which(f'mpifort.{name}')}"
                            for name in ("mpich", "openmpi"))
-        for program in self.build_fortran("mpich", mpich):
-            self.assertEqual(run(*launch, program), "2 on Sluice\n" * 2)
         folder = Path(run("cc", "-print-file-name=libmpich.so.12").strip()).parent
         rpath = f"-DCMAKE_EXE_LINKER_FLAGS=-Wl,--disable-new-dtags,-rpath,{folder}"
-        for program in self.build_fortran("rpath", mpich, rpath) + self.build_fortran("open", open_mpi):
+        for program in self.build_fortran("mpich", mpich) + self.build_fortran("rpath", mpich, rpath):
+            self.assertEqual(run(*launch, program), "2 on Sluice\n" * 2)
+        for program in self.build_fortran("open", open_mpi):
             job = subprocess.run([*launch, program], capture_output=True, text=True, timeout=300)
             self.assertEqual((job.returncode, job.stdout), (1, ""), job.stderr)
             self.assertIn("Sluice cannot replace", job.stderr)

@@ -1,7 +1,9 @@
 add_executable(sabotaged_main_job saboteur.cpp)
 target_link_libraries(sabotaged_main_job PRIVATE main_job_objects bench_common)
+add_executable(sabotaged_survey saboteur.cpp)
+target_link_libraries(sabotaged_survey PRIVATE survey_objects bench_common)
 
-foreach(suite Imaging MainJob Micro)
+foreach(suite Imaging MainJob Micro Survey)
   sluice_python_test(programs.${suite} test_programs.${suite})
 endforeach()
 sluice_python_test(programs.Series test_series PROCESSORS 8 COST ${starts_first})

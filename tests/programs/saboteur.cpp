@@ -1,4 +1,4 @@
-// Linked into a copy of the main job, this spoils one receive in the way that SABOTAGE names.
+// Linked into a copy of a benchmark, this spoils one receive in the way that SABOTAGE names.
 #include <mpi.h>
 
 #include <cstdlib>
@@ -9,6 +9,7 @@ extern "C" int MPI_Recv(void* buffer, int count, MPI_Datatype type, int source, 
   constexpr int kSpoiledCall = 10;
   static int calls = 0;
   static MPI_Status last_status;
+  if (status == MPI_STATUS_IGNORE) status = &last_status;
   const char* chosen = std::getenv("SABOTAGE");
   const std::string_view sabotage = ++calls == kSpoiledCall && chosen != nullptr ? chosen : "";
 

@@ -121,3 +121,15 @@ class Micro(ProgramTest):
         names = "pingpong stream small-collectives solver large-collectives idle"
         figures = self.figures("-n 6 --local-nodes 2", f"bench/micro --seconds 0.02 {names}")
         self.assertGreater(figures["allgather_1m_ms"], 0)
+
+
+class Survey(ProgramTest):
+    def test_its_short_and_middling_rows_give_right_answers(self):
+        output, _ = self.run_job("-n 6 --local-nodes 2", "bench/survey *.8 *.50000 *.24 *.30")
+        self.assertGreater(output.count("ROW"), 60)
+        self.assertIn("FINISHED", output)
+
+    def test_it_notices_a_stale_message(self):
+        job = self.start("-n 2 --grace 0", "tests/sabotaged_survey pingpong.8", SABOTAGE="repeat")
+        self.assertEqual(job.returncode, 3)
+        self.assertIn("WRONG pingpong.8", job.stdout)

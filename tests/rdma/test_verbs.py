@@ -63,7 +63,7 @@ def start_on_both(prefix, command, *arguments):
     def line(guest):
         place = ["--join", f"{guests[0].address}:7000", "--node-id", guest.number]
         words = map(str, [SLUICE, command, *place, *arguments])
-        return f"export {SECRET}; {prefix} {shlex.join(words)}"
+        return f"export {SECRET} SLUICE_JOB_NAME=test; {prefix} {shlex.join(words)}"
 
     return [guest.start(line(guest)) for guest in guests]
 

@@ -1,5 +1,9 @@
 #include "scenario.h"
 
+#include "protocol/lane/lane_memory.h"
+
+#include <fmt/ranges.h>
+
 #include <array>
 
 #include "protocol/common/packet.h"
@@ -55,6 +59,9 @@ CreditLimits choose_credit(const Scenario& scenario, Random& random) {
   credit.largest_loan = credit.lent_per_link / 2;
   credit.overdue_total = credit.queued_total / 2;
   credit.set_aside_total = credit.lent_total;
+  credit.ample_total = credit.lent_total % 2 * 6 * credit.standing_total;
+  credit.least_ample = 0;
+  credit.calm_after = credit.lent_total % 3 * 1ms;
   credit.overdue_per_link = credit.lent_per_link;
   return credit;
 }
@@ -75,10 +82,17 @@ void choose_connections(Scenario& scenario, Random& random) {
   bulk.frame_bytes = random.spread(scenario.max_payload / 4, 4 * scenario.max_payload);
   bulk.bytes_worth_a_dial = random.percent(70) ? 0 : random.spread(1, 8 * scenario.max_payload);
   if (random.percent(30)) bulk.most_connections = random.between(1, 3);
+  bulk.push_window_bytes = random.percent(15) ? 0 : random.spread(1, 16) * bulk.frame_bytes;
+  bulk.early_bytes = random.spread(bulk.frame_bytes / 2, 32 * bulk.frame_bytes);
+  if (random.percent(50)) {
+    bulk.drain_time = random.spread(1us, 10ms);
+    bulk.least_flight_bytes = random.spread(16, 4 * scenario.max_payload);
+  }
   if (random.percent(50)) return;
   // Timers this short go off in the middle of healthy transfers.
   bulk.timeout = random.spread(20us, 100ms);
   bulk.idle_lifetime = random.spread(20us, 10ms);
+  bulk.early_lifetime = random.spread(20us, 100ms);
   bulk.release_delay = bulk.timeout / 10;
   bulk.first_retry = bulk.longest_retry = random.spread(1us, 10ms);
 }
@@ -219,22 +233,23 @@ void choose_freezes(Scenario& scenario, Random& random) {
   }
 }
 
-void choose_shortcuts(Scenario& scenario, Random random) {
-  scenario.job.shortcuts = random.percent(50);
-  scenario.datagrams = {
-      .limits = {.messages_to_qualify = random.one_of<std::uint8_t>({0, 0, 1, 3}),
-                 .longest_payload = random.percent(70) ? kMaxPayload : scenario.max_payload / 2,
-                 .most_active = random.one_of<std::size_t>({1, 2, 12, 12}),
-                 .idle_after = random.spread(10us, 1s),
-                 .repeat_after = random.percent(50) ? 20ms : random.spread(10us, 20ms),
-                 .suspension = random.spread(10us, 1s),
-                 .counter_origin = scenario.channel_origin},
-      .window_bytes = random.spread(kKiB, 256 * kKiB),
-      .longest = random.percent(70) ? 2 * kMaxPayload : 104 + random.below(scenario.max_payload),
-      .mishap_percent = random.one_of({0, 0, 1, 5})};
-  ShortcutLimits& limits = scenario.datagrams.limits;
-  limits.messages_to_feed = random.one_of<std::uint8_t>({1, 1, 2});
-  limits.shortest_feed = 0;
+void choose_lanes(Scenario& scenario, Random random) {
+  scenario.job.lanes = random.percent(50);
+  if (!scenario.job.lanes) return;
+  const std::uint64_t ring_bytes = std::bit_ceil(2 * LaneRecord::length_with(scenario.max_payload))
+                                   << random.below(3);
+  scenario.lanes = {.limits = {.slots = random.one_of({1, 2, 4, 8}),
+                               .ring_bytes = ring_bytes,
+                               .longest_payload = scenario.max_payload,
+                               .window_bytes = random.spread(64, ring_bytes / 2),
+                               .write_bytes = random.spread(64, ring_bytes),
+                               .read_bytes = kApart * random.spread(1, 64),
+                               .messages_to_open = random.one_of<std::uint32_t>({1, 1, 1, 3}),
+                               .stuck_after = random.percent(50) ? 60ms : random.spread(1ms, 60ms),
+                               .settled_after = random.spread(10us, 1s)},
+                    .refused_percent = random.one_of({0, 0, 5, 30}),
+                    .freezes_per_thousand = random.one_of({0, 1, 10, 50}),
+                    .most_freezes = random.between(1, 10)};
 }
 
 Scenario::AgentDatagrams choose_agent_datagrams(Random random) {
@@ -299,10 +314,11 @@ void add_congestion(Scenario& scenario, Random& random) {
   scenario.has_connections &= random.percent(50);
   scenario.bulk = {.least_bytes = scenario.bulk.least_bytes,
                    .frame_bytes = scenario.bulk.frame_bytes,
+                   .push_window_bytes = scenario.bulk.push_window_bytes,
+                   .early_bytes = scenario.bulk.early_bytes,
                    .bytes_worth_a_dial = scenario.bulk.bytes_worth_a_dial};
-  ShortcutLimits& shortcuts = scenario.datagrams.limits;
-  shortcuts.repeat_after = ShortcutLimits{}.repeat_after;
-  shortcuts.suspension = ShortcutLimits{}.suspension;
+  scenario.lanes.limits.stuck_after = LaneLimits{}.stuck_after;
+  scenario.lanes.limits.settled_after = LaneLimits{}.settled_after;
 }
 
 JobShape choose_shape_for_racks(Random& random) {
@@ -353,7 +369,7 @@ Scenario choose_scenario(Random& random) {
   }
   choose_freezes(scenario, random);
   choose_connections(scenario, random);
-  choose_shortcuts(scenario, Random(Random(random).next()));
+  choose_lanes(scenario, Random(Random(random).next()));
   choose_rdma(scenario, Random(Random(random).next() + 1));
   scenario.agent_datagrams = choose_agent_datagrams(Random(Random(random).next() + 3));
   if (has_racks) add_congestion(scenario, for_racks);
@@ -401,12 +417,10 @@ std::string describe(const Scenario& scenario) {
                         limits.piece_bytes, limits.landing_slots, limits.exposed_pieces,
                         scenario.rdma.mishap_percent);
   }
-  if (job.shortcuts) {
-    const Scenario::Datagrams& datagrams = scenario.datagrams;
-    text += fmt::format(
-        "\nshortcuts: window {}, datagrams up to {}, repeated after {:.3f} ms, {}% of each mishap",
-        datagrams.window_bytes, datagrams.longest, in_ms(datagrams.limits.repeat_after),
-        datagrams.mishap_percent);
+  if (job.lanes) {
+    const LaneLimits& lanes = scenario.lanes.limits;
+    text += fmt::format("\nlanes: {} slots, ring {}, window {}, stuck after {:.3f} ms", lanes.slots,
+                        lanes.ring_bytes, lanes.window_bytes, in_ms(lanes.stuck_after));
   }
   const Scenario::AgentDatagrams& between_agents = scenario.agent_datagrams;
   text += between_agents.are_blocked

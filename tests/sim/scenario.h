@@ -9,10 +9,10 @@
 #include "protocol/agent/flow/credit_limits.h"
 #include "protocol/agent/recovery/recovery_limits.h"
 #include "protocol/common/job_settings.h"
+#include "protocol/lane/lane_limits.h"
 #include "protocol/rank/bulk/bulk_limits.h"
 #include "protocol/rank/bulk/rdma/config.h"
 #include "protocol/rank/channel/endpoint_config.h"
-#include "protocol/rank/shortcut/shortcut_wire.h"
 
 namespace sluice::sim {
 
@@ -99,13 +99,13 @@ struct Scenario {
   std::uint32_t channel_origin = 0;
   std::uint64_t machine_origin = 0;
 
-  struct Datagrams {
-    ShortcutLimits limits;
-    std::size_t window_bytes = 0;
-    std::size_t longest = 0;
-    int mishap_percent =
-        0;  // each of: refused, lost, doubled, misdirected, altered, cut short, late
-  } datagrams;
+  struct Lanes {
+    LaneLimits limits;
+    int refused_percent = 0;
+    // The chance that a rank freezes, at each step that it takes in a lane.
+    int freezes_per_thousand = 0;
+    int most_freezes = 0;
+  } lanes;
 
   struct AgentDatagrams {
     bool are_blocked = false;  // all of them, by a firewall

@@ -66,6 +66,16 @@ void ReceiveFirst(bool needs_connections) {
   if (Rank() < 2) AwaitToken(1 - Rank());
 }
 
+// Ranks 0 and 1 each hold their own lock, and want the other's.
+void CrossLocks() {
+  MPI_Win window = MPI_WIN_NULL;
+  MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+  MPI_Win_lock(MPI_LOCK_EXCLUSIVE, Rank(), 0, window);
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (Rank() == 2) AwaitToken(0);
+  MPI_Win_lock(MPI_LOCK_SHARED, 1 - Rank(), 0, window);
+}
+
 void Poll() {
   int found = 0;
   while (!IsRaised("go")) MPI_Iprobe(1, 1, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
@@ -172,6 +182,8 @@ int main(int argc, char** argv) {
   } else if (scene.starts_with("receive-first")) {
     ReceiveFirst(has_threads);
     return MPI_Finalize();
+  } else if (scene == "crossed-locks") {
+    CrossLocks();
   } else if (scene == "signal-handler") {
     WaitInSignalHandler();
   } else if (scene == "slow-write") {

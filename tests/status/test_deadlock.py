@@ -43,6 +43,12 @@ class Deadlock(SceneTest):
         self.run_until_aborted("receive-first-with-threads", ranks=2, local_nodes=2)
         self.assertGreater(self.report()["bulk_bytes"]["tcp"], 0)
 
+    def test_those_who_wait_for_a_windows_lock_are_named(self):
+        output = self.run_until_aborted("crossed-locks", ranks=3, local_nodes=3)
+        for words in ("MPI_Win_lock for the lock at rank 1  [0]", "MPI_Win_lock for the lock at rank 0  [1]",
+                      "MPI_Recv to receive from rank 0  [2]"):
+            self.assertIn(words, output)
+
     def test_no_buffer_would_hold_a_large_send(self):
         output = self.run_until_aborted("large-send-first", ranks=8)
         self.assertRegex(output, "would not help.*over 64K")

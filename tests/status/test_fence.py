@@ -60,7 +60,7 @@ class Fence(SceneTest):
     def test_a_recovery_is_reported_although_the_fenced_machine_never_wakes(self):
         self.overflow_without(FROZEN, grace=0)
         self.signal_agents([FROZEN], signal.SIGKILL)
-        self.assertEqual(self.job.wait(PATIENCE), 1)
+        self.assertEqual(self.job.wait(PATIENCE), 75)
         report = self.report()
         self.assertGreater(report["recoveries_unconfirmed"], 0)
         summary, page = self.summary_and_page()

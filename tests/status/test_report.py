@@ -14,7 +14,7 @@ from job_test import SOURCE, free_port
 from scene import PATIENCE, WAITING, SceneTest, counts, sluice
 
 FLOOD_BYTES = 100 * 8000
-PROMTOOL = shutil.which("promtool") or SOURCE / "build/tools/promtool"  # by tools/unpack-promtool
+PROMTOOL = shutil.which("promtool") or SOURCE / "build/tools/promtool"  # by tools/unpack-program
 
 
 class Report(SceneTest):
@@ -49,7 +49,7 @@ class Report(SceneTest):
         self.overflow(grace=0)
         time.sleep(4)  # the ranks' counters are on their way to the root
         self.signal_agents([machine], signal.SIGKILL)
-        self.assertEqual(self.job.wait(PATIENCE), 1)
+        self.assertEqual(self.job.wait(PATIENCE), 75)
         report = self.report()
         self.assertIn(f"machine {machine}", report["fatal_error"])
         self.assertGreater(report["recoveries"], 0)

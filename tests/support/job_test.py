@@ -64,6 +64,8 @@ def free_port():
 def sluice_run(program, *arguments, **options):
     """The command line for a program of build/tests; `local_nodes=4` is `--local-nodes 4`."""
     command = [SLUICE, "run"]
+    if "join" in options:
+        options.setdefault("job_name", "test")
     for name, value in options.items():
         if value is not None:
             command += ["-n" if name == "ranks" else "--" + name.replace("_", "-"), value]

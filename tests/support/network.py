@@ -50,6 +50,7 @@ class Network:
     def __init__(self, machines, mtu=1500, far_rack=()):
         isolate()
         self.machines, self.far_rack = range(machines), far_rack
+        self.victims = ("",)
         self.holders = [subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
                         for _ in self.machines]
         run("ip", "-batch", "-", script=f"link add hub mtu {mtu} type bridge\n"
@@ -229,19 +230,28 @@ class Network:
         for machine in self.machines:
             run(*self.on(machine), "tee", "/proc/sys/net/ipv4/tcp_mtu_probing", script="1")
 
+    def spoil_lanes_only(self):
+        """Later losses, corruptions and reorderings strike only lanes that open from now on."""
+        self._nft(f"""table bridge faults {{
+            set lanes {{ type ipv4_addr . inet_service; flags dynamic; }}
+            chain forward {{
+                tcp flags & (syn | ack) == syn delete @lanes {{ ip saddr . tcp sport }}
+                ip daddr . tcp dport != @lanes @ih,0,64 0x{b'sluiceN1'.hex()} \
+                    add @lanes {{ ip saddr . tcp sport }}
+            }}
+        }}""")
+        self.victims = ("ip saddr . tcp sport @lanes", "ip daddr . tcp dport @lanes")
+
     def _sometimes(self, per_mille, action, protocol, only=""):
-        self._nft(f"add rule bridge faults forward meta l4proto {protocol} {only} "
-                  f"numgen random mod 1000 < {per_mille} counter name hits {action}")
+        for victim in self.victims:
+            self._nft(f"add rule bridge faults forward meta l4proto {protocol} {victim} {only} "
+                      f"numgen random mod 1000 < {per_mille} counter name hits {action}")
 
     def lose(self, per_mille, protocol="tcp"):
         self._sometimes(per_mille, "drop", protocol)
 
     def block_datagrams(self):
         self._nft("add rule bridge faults forward meta l4proto udp counter name hits drop")
-
-    def limit_bursts_of_datagrams(self, burst):
-        self._nft("add rule bridge faults forward meta l4proto udp "
-                  f"limit rate over 1000/second burst {burst} packets drop")
 
     def block_tcp(self):
         self._nft("add rule bridge faults forward meta l4proto tcp counter name hits drop")
@@ -251,8 +261,11 @@ class Network:
                   "tcp flags & (syn | ack) == syn drop")
 
     def drop_ranks_dials(self):
-        """They share the links' port, and are known by the start of their greeting."""
-        self._nft(f"add rule bridge faults forward meta l4proto tcp @ih,0,64 0x{b'sluiceR1'.hex()} "
+        self.drop_dials_that_greet(b"sluiceR1")
+
+    def drop_dials_that_greet(self, magic):
+        """Lanes and the ranks' connections share the links' port, and differ in their greeting."""
+        self._nft(f"add rule bridge faults forward meta l4proto tcp @ih,0,64 0x{magic.hex()} "
                   "counter name hits drop")
 
     def drop_ranks_dials_from(self, machine):

@@ -92,11 +92,12 @@ def sleeper_with_id(number):
     arguments = (ctypes.c_uint64 * 10)(0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(wanted), 1)
     child = ctypes.PyDLL(None, use_errno=True).syscall(sys_clone3, arguments, ctypes.sizeof(arguments))
     if child == 0:
+        os.setpgid(0, 0)
         os.execvp("sleep", ["sleep", "600"])
     if child < 0:
         raise unittest.SkipTest(f"id {number} cannot be had: {os.strerror(ctypes.get_errno())}")
     try:
-        yield
+        yield child
     finally:
         os.kill(child, signal.SIGKILL)
         os.waitpid(child, 0)

@@ -30,7 +30,7 @@ Examples:
   sluice check --bulk libfabric:verbs --join head:7000 --node-id 0    on the machine called head,
   sluice check --bulk libfabric:verbs --join head:7000 --node-id 1    and on another one
   salloc -N 2 sluice check --bulk libfabric       on two nodes of a Slurm cluster
-  sluice check --bulk libfabric:net               both machines played by this one)";
+  sluice check --bulk libfabric:tcp               both machines played by this one)";
 
 // All of these mean what they mean to `sluice run`, which checks their values.
 void declare(CLI::App& app, std::string& bulk) {
@@ -45,11 +45,9 @@ void declare(CLI::App& app, std::string& bulk) {
 }
 
 RunRequest job_of_two_ranks(const std::vector<std::string>& arguments, bool joins) {
-  RunRequest request{.arguments = arguments, .as_typed = {"check"}};
-  request.as_typed.insert(request.as_typed.end(), arguments.begin(), arguments.end());
+  RunRequest request{.arguments = arguments};
   std::vector<std::string>& words = request.arguments;
   if (joins) {
-    // By name, since Sluice may be installed in another folder on each machine.
     words.insert(words.end(), {"--nodes", "2", "--job-name", "check"});
   } else if (nodes_to_spread_over() == 1 && !place_in_slurm_step()) {
     words.insert(words.end(), {"--local-nodes", "2"});
@@ -111,6 +109,7 @@ void check_path(const std::vector<std::string>& arguments) {
   if (!parse_arguments(app, arguments)) return;
   const bool joins = app.count("--join") + app.count("--node-id") > 0;
   RunOptions options = parse_run_command(job_of_two_ranks(arguments, joins)).value();
+  if (options.join) options.join->compares_commands = false;
 
   const os::FileDescriptor report(os::checked(memfd_create("report", MFD_CLOEXEC), "memfd_create"));
   options.report_path = fmt::format("/dev/fd/{}", report.get());

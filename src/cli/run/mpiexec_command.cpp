@@ -5,14 +5,11 @@
 
 #include <algorithm>
 #include <cstring>
-#include <fstream>
-#include <limits>
-#include <sstream>
+#include <regex>
 
+#include "cli/run/host_list.h"
 #include "cli/run/program_list.h"
-#include "launch/net/interfaces.h"
 #include "launch/option_values.h"
-#include "os/host_name.h"
 
 namespace sluice::cli {
 namespace {
@@ -30,8 +27,12 @@ For the program that follows:
 For the whole job:
   -genv NAME VALUE         Set a variable for all ranks; also -x NAME=VALUE
   -ppn RANKS               At most so many on each machine; also -N and -npernode
-  -bind-to UNIT            core, hwthread, numa, socket or none
-  -hosts LIST, -f FILE     This machine only; for several, see --join in sluice run --help
+  -bind-to UNIT            core, core:CORES, hwthread, numa, socket or none
+  --map-by slot:PE=CORES   So many cores for each rank; also --cpus-per-proc, and ppr:RANKS:node
+  -hosts LIST, -f FILE     Start on these hosts, over ssh; also -H, -hostfile and -machinefile
+  -l, --tag-output         Begin each line with its rank; also -prepend-rank
+  -iface NAME              The network for the links
+  -timeout SECONDS         A time limit; also MPIEXEC_TIMEOUT
 
 Every option of `sluice run` works here too. These change nothing, and are accepted:
   -genvall, -envall, -x NAME, --oversubscribe, --allow-run-as-root
@@ -44,58 +45,6 @@ Examples:
   mpiexec -n 1 ./collect : -n 63 ./migrate
 )";
 
-std::string without_domain(const std::string& name) { return name.substr(0, name.find('.')); }
-
-bool is_this_machine(const std::string& host) {
-  const std::string own = os::host_name();
-  return host == "localhost" || host == "127.0.0.1" || host == own || host == without_domain(own) ||
-         without_domain(host) == own || std::ranges::count(launch::outward_hosts(), host) > 0;
-}
-
-// Nothing but blanks gives 0.
-int slots_in_entry(const std::string& entry) {
-  std::istringstream words(entry);
-  std::string first;
-  if (!(words >> first)) return 0;
-  const std::size_t colon = first.find(':');
-  if (const std::string host = first.substr(0, colon); !is_this_machine(host)) {
-    refuse_usage(fmt::format(
-        "{} is not this machine, and this mpiexec logs into no others; use mpiexec.mpich or srun "
-        "--mpi=pmi2 with LD_LIBRARY_PATH=$(sluice --libdir), or sluice run --join on each machine",
-        host));
-  }
-  std::string slots = colon == std::string::npos ? "1" : first.substr(colon + 1);
-  for (std::string word; words >> word;) {
-    if (word.starts_with("slots=")) slots = word.substr(word.find('=') + 1);
-  }
-  return read_rank_count("a host's number of slots", slots);
-}
-
-int slots_in_entries(std::istream& entries, char separator) {
-  std::int64_t slots = 0;
-  for (std::string entry; std::getline(entries, entry, separator);) {
-    slots += slots_in_entry(entry.substr(0, entry.find('#')));
-  }
-  if (slots == 0) refuse_usage("the list of hosts is empty; name localhost, or leave it out");
-  return static_cast<int>(std::min<std::int64_t>(slots, std::numeric_limits<int>::max()));
-}
-
-// The hosts of an mpiexec line must all be this one, since we log into no other. This returns how
-// many ranks they are to take. The list is HOST[:SLOTS],...
-int slots_in_host_list(const std::string& list) {
-  std::istringstream entries(list);
-  return slots_in_entries(entries, ',');
-}
-
-// Likewise for a file. A line has HOST[:SLOTS] as for MPICH, or HOST [slots=SLOTS] as for Open MPI,
-// and '#' begins a comment.
-int slots_in_host_file(const std::string& path) {
-  std::ifstream file(path);
-  if (!file)
-    refuse_usage(fmt::format("cannot read the host file {}: {}", path, std::strerror(errno)));
-  return slots_in_entries(file, '\n');
-}
-
 // A rank's share of cores comes down to hardware threads by itself when there are that many ranks.
 std::string binding_unit_for(const std::string& name) {
   if (name == "hwthread") return "core";
@@ -106,7 +55,8 @@ class Translator {
  public:
   explicit Translator(const std::vector<std::string>& arguments)
       : words_(arguments.begin(), arguments.end()) {
-    request_.as_typed.insert(request_.as_typed.end(), arguments.begin(), arguments.end());
+    if (const char* const limit = std::getenv("MPIEXEC_TIMEOUT"); limit && std::atoi(limit) > 0)
+      pass_on("--time-limit", limit);
   }
 
   std::optional<RunRequest> run() {
@@ -128,14 +78,11 @@ class Translator {
           fmt::format("{} is for the whole job; set it with -genv", *option_for_one_program_));
     }
 
-    const std::optional<int> each =
-        request_.ranks_per_machine ? request_.ranks_per_machine : slots_;
-    if (each && !ranks_ && request_.applications.size() == 1) {
-      request_.default_ranks_per_machine = each;
+    if (!ranks_ && request_.applications.size() == 1) {
+      request_.may_omit_ranks = true;
     } else {
       pass_on("-n", std::to_string(total));
     }
-    request_.stays_here = slots_.has_value();
     return request_;
   }
 
@@ -193,7 +140,34 @@ class Translator {
     }
   }
 
+  // "core", or MPICH's "core:4".
+  void take_binding(const std::string& unit) {
+    if (unit.starts_with("core:"))
+      return pass_on("--cores-per-rank", unit.substr(unit.find(':') + 1));
+    pass_on("--bind-to", binding_unit_for(unit));
+  }
+
+  // Of Open MPI's mappings, those that keep each machine's ranks consecutive.
+  void take_mapping(const std::string& mapping) {
+    static const std::regex kKnown(
+        R"((?:slot|core|ppr:(\d+):node)(?::pe=(\d+))?(?::oversubscribe)?)", std::regex::icase);
+    std::smatch parts;
+    if (!std::regex_match(mapping, parts, kKnown)) {
+      refuse_usage(fmt::format(
+          "{} must be slot, core or ppr:RANKS:node, with or without :PE=CORES, not '{}'", flag_,
+          mapping));
+    }
+    if (parts[1].matched) request_.ranks_per_machine = read_rank_count(flag_, parts[1]);
+    if (parts[2].matched) pass_on("--cores-per-rank", parts[2]);
+  }
+
   void translate_flag() {
+    if (request_.applications.size() > 1 &&
+        is({"host", "hosts", "H", "f", "hostfile", "machinefile"})) {
+      refuse_usage(flag_ +
+                   " is for the whole job; give one list before the first program, in the order of "
+                   "the ranks");
+    }
     if (is({"n", "np"})) {
       ranks_ = read_rank_count(flag_, take());
     } else if (is({"ppn", "N", "npernode"})) {
@@ -203,14 +177,26 @@ class Translator {
     } else if (is({"wdir", "wd"})) {
       take_directory();
     } else if (is({"host", "hosts", "H"})) {
-      slots_ = slots_in_host_list(take());
+      request_.hosts = HostList::from_option(flag_, take());
     } else if (is({"f", "hostfile", "machinefile"})) {
-      slots_ = slots_in_host_file(take());
+      request_.hosts = HostList::from_file(take());
     } else if (is({"bind-to"})) {
-      pass_on("--bind-to", binding_unit_for(take()));
+      take_binding(take());
+    } else if (is({"map-by"})) {
+      take_mapping(take());
+    } else if (is({"cpus-per-proc", "cpus-per-rank"})) {
+      pass_on("--cores-per-rank", take());
+    } else if (is({"l", "prepend-rank", "tag-output", "label"})) {
+      request_.arguments.emplace_back("--label");
+    } else if (is({"report-bindings"})) {
+      request_.arguments.emplace_back("--report-bindings");
+    } else if (is({"iface"})) {
+      pass_on("--interface", take());
+    } else if (is({"timeout"})) {
+      pass_on("--time-limit", take());
     } else if (flag_.starts_with("-n") && flag_.find_first_not_of("0123456789", 2) == flag_.npos) {
       ranks_ = read_rank_count("-n", flag_.substr(2));
-    } else if (!is({"genvall", "envall", "oversubscribe", "allow-run-as-root"})) {
+    } else if (!is({"genvall", "envall", "oversubscribe", "allow-run-as-root", "no-mpi"})) {
       if (!flag_.starts_with("--")) {
         refuse_usage(fmt::format("unknown option {}; see mpiexec --help", flag_));
       }
@@ -222,9 +208,9 @@ class Translator {
   Words words_;
   std::string flag_;
   std::optional<int> ranks_;  // of the program that is being read
-  std::optional<int> slots_;  // of the hosts, if any were named
   std::optional<std::string> option_for_one_program_;
-  RunRequest request_{.as_typed = {kMpiexecCommand}};
+  // `mpiexec -n 2 hostname` succeeds under every MPI.
+  RunRequest request_{.arguments = {"--no-mpi"}};
 };
 
 }  // namespace

@@ -9,9 +9,6 @@
 
 namespace sluice::cli {
 
-// `sluice mpiexec` is the same again, for srun, which starts us by the name of our file.
-inline constexpr const char* kMpiexecCommand = "mpiexec";
-
 // Returns nothing if it has printed help. Throws LaunchError.
 std::optional<RunRequest> translate_mpiexec(const std::vector<std::string>& arguments);
 

@@ -8,7 +8,6 @@ namespace sluice::cli {
 namespace {
 
 constexpr const char* kColon = ":";
-constexpr const char* kColonForSrun = "--sluice-next-program";
 
 bool is_escaped_colon(const std::string& word) {
   return word.ends_with("\\:") && word.find_first_not_of('\\') == word.size() - 1;
@@ -28,16 +27,6 @@ bool take_command(Words& words, std::vector<std::string>& command) {
   if (words.empty()) return false;
   words.pop_front();
   return true;
-}
-
-std::vector<std::string> hide_colons_from_srun(std::vector<std::string> words) {
-  std::ranges::replace(words, kColon, kColonForSrun);
-  return words;
-}
-
-std::vector<std::string> restore_colons(std::vector<std::string> words) {
-  std::ranges::replace(words, kColonForSrun, kColon);
-  return words;
 }
 
 }  // namespace sluice::cli

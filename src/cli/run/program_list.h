@@ -17,8 +17,4 @@ inline constexpr const char* kColonHint = R"(to pass a colon to a program, write
 // colon behind backslashes loses one of those. Throws LaunchError if there is no program.
 bool take_command(Words& words, std::vector<std::string>& command);
 
-// srun would take a colon in the line that it is to repeat for its own.
-std::vector<std::string> hide_colons_from_srun(std::vector<std::string> words);
-std::vector<std::string> restore_colons(std::vector<std::string> words);
-
 }  // namespace sluice::cli

@@ -4,20 +4,19 @@
 #include <string>
 #include <vector>
 
+#include "cli/run/host_list.h"
 #include "launch/run_options.h"
 
 namespace sluice::cli {
 
 struct RunRequest {
   std::vector<std::string> arguments;  // those that follow "run"
-  // What follows "sluice" in a line that asks for the same again, for srun to run on every node.
-  std::vector<std::string> as_typed;
 
   // Only mpiexec can say the rest.
   std::vector<launch::AppContext> applications;  // in place of PROGRAM
   std::optional<int> ranks_per_machine;          // -ppn
-  std::optional<int> default_ranks_per_machine;  // for a line without -n
-  bool stays_here = false;  // the hosts were named, so a Slurm allocation is not used
+  std::optional<HostList> hosts;
+  bool may_omit_ranks = false;  // -ppn or the slots then give their number, or else it is 1
 };
 
 // Returns nothing if it has printed help. Throws LaunchError.

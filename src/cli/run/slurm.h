@@ -27,16 +27,14 @@ std::optional<SlurmPlace> place_in_slurm_step();
 // In a batch script or salloc's shell, how many nodes the allocation has. Anywhere else, 1.
 int nodes_to_spread_over();
 
-// In salloc's shell, which by default stays on the host where salloc was typed.
-bool is_outside_own_allocation();
+bool is_in_slurm_job();
 
-// Has srun run `sluice` with these arguments on each of so many nodes, and ends with that job.
-[[noreturn]] void spread_over_slurm_allocation(const launch::RunOptions& options, int nodes,
-                                               const std::vector<std::string>& arguments,
-                                               const std::string& secret);
+// salloc's shell may be on another host, and Slurm sends its signals only to steps. But on a node
+// that has no srun, as in a container, the job runs where it is.
+bool needs_a_step_for_one_machine();
 
-// Whether this is one of the processes that were started in that way. The ranks must not think so.
-bool take_srun_mark_from_environment();
+// Where the ports of this job or step begin.
+std::uint16_t first_slurm_port();
 
 // "gpu[03-07,9],cpu1" begins with "gpu03".
 std::string first_host_in(std::string_view list);

@@ -22,53 +22,8 @@ constexpr Duration kGreetingTimeout = 150ms;
 constexpr Duration kGreetingLimit = 1500ms;
 constexpr Duration kAnswerLimit = 5s;
 
-// One request, put to any number of agents. The first answer counts.
-class Inquiry {
- public:
-  explicit Inquiry(StatusDetail detail) : detail_(detail) {}
-
-  void call(os::FileDescriptor socket, const Key& key) {
-    const auto on_answer = [this](const Message& answer) { answer_ = answer; };
-    const auto on_closed = [this](const SecureConnection::Closure& closure) {
-      ++closed_;
-      closure_ = closure;
-    };
-    connections_
-        .emplace_back(loop_, std::move(socket), SecureConnection::Role::kCaller, key,
-                      SecureConnection::Handlers{on_answer, on_closed})
-        .send({{kStatusKey, detail_}});
-  }
-
-  // False if nobody has greeted us in that time, though some calls are still open.
-  bool wait(Duration for_greeting) {
-    const Time began = os::now();
-    while (!answer_ && closed_ < connections_.size()) {
-      const bool is_greeted = std::ranges::any_of(connections_, &SecureConnection::was_greeted);
-      const Time deadline = began + (is_greeted ? kAnswerLimit : for_greeting);
-      if (os::now() >= deadline) return false;
-      loop_.run_once(deadline);
-    }
-    return true;
-  }
-
-  std::optional<Json> status() const {
-    if (!answer_) return std::nullopt;
-    if (answer_->contains(kRefusalKey)) throw LaunchError(answer_->at(kRefusalKey));
-    return Json::parse(answer_->at(kStatusTextKey).get<std::string>());
-  }
-  const SecureConnection::Closure& closure() const { return closure_; }
-
- private:
-  StatusDetail detail_;
-  os::EventLoop loop_;
-  std::list<SecureConnection> connections_;
-  std::size_t closed_ = 0;
-  std::optional<Message> answer_;
-  SecureConnection::Closure closure_;
-};
-
 std::string describe_job(const std::string& job_id) try {
-  const std::optional<Json> job = ask_local_job(job_id, StatusDetail::kIdentity);
+  const std::optional<Json> job = Inquiry(StatusDetail::kIdentity).ask_local_job(job_id);
   if (!job) return "has just ended";
   return fmt::format("{}, {}, for {}", job->at("program").get<std::string>(),
                      counted(job->at("ranks"), "rank", "ranks"),
@@ -96,9 +51,48 @@ std::string choose_local_job(const std::string& wanted) {
   throw LaunchError(text);
 }
 
-std::optional<Json> ask_local_job(const std::string& job_id, StatusDetail detail) {
-  const std::vector<NodeId> nodes = find_local_jobs()[job_id];
-  Inquiry inquiry(detail);
+void Inquiry::call(os::FileDescriptor socket, const Key& key) {
+  const auto on_answer = [this](const Message& answer) {
+    if (answer.contains(kExitCodeKey)) exit_code_ = answer.at(kExitCodeKey).get<int>();
+    if (!answer_) answer_ = answer;
+  };
+  const auto on_closed = [this](const SecureConnection::Closure& closure) {
+    ++closed_;
+    closure_ = closure;
+  };
+  connections_
+      .emplace_back(loop_, std::move(socket), SecureConnection::Role::kCaller, key,
+                    SecureConnection::Handlers{on_answer, on_closed})
+      .send({{kStatusKey, detail_}});
+}
+
+// False if nobody has greeted us in that time, though some calls are still open.
+bool Inquiry::wait(Duration for_greeting) {
+  const Time began = os::now();
+  while (!answer_ && has_open_calls()) {
+    const bool is_greeted = std::ranges::any_of(connections_, &SecureConnection::was_greeted);
+    const Time deadline = began + (is_greeted ? kAnswerLimit : for_greeting);
+    if (os::now() >= deadline) return false;
+    loop_.run_once(deadline);
+  }
+  return true;
+}
+
+std::optional<Json> Inquiry::status() const {
+  if (!answer_) return std::nullopt;
+  if (answer_->contains(kRefusalKey)) throw LaunchError(answer_->at(kRefusalKey));
+  return Json::parse(answer_->at(kStatusTextKey).get<std::string>());
+}
+std::optional<int> Inquiry::wait_for_exit_code(Time deadline) {
+  while (!exit_code_ && has_open_calls() && (loop_.run_once(deadline) > 0 || os::now() < deadline))
+    continue;
+  return exit_code_;
+}
+
+std::optional<Json> Inquiry::ask_local_job(const std::string& job_id) {
+  const bool asks_keeper = detail_ == StatusDetail::kEnd && call_for_status(job_id, kKeeperOfHost);
+  const std::vector<NodeId> nodes =
+      asks_keeper ? std::vector{kKeeperOfHost} : find_local_jobs()[job_id];
   std::string first_agent;
   const Time give_up = os::now() + kGreetingLimit;
   // Machine 0 first, which knows the most; then ever more of the others.
@@ -110,10 +104,10 @@ std::optional<Json> ask_local_job(const std::string& job_id, StatusDetail detail
         first_agent =
             fmt::format("machine {} (pid {})", nodes[next], os::peer_of(socket.get()).pid);
       }
-      inquiry.call(std::move(socket), kLocalKey);
+      call(std::move(socket), kLocalKey);
     }
-    if (!inquiry.wait(kGreetingTimeout)) continue;
-    if (std::optional<Json> status = inquiry.status()) return status;
+    if (!wait(kGreetingTimeout)) continue;
+    if (std::optional<Json> answer = status()) return answer;
     if (next < nodes.size()) continue;
     if (!find_local_jobs().contains(job_id)) return std::nullopt;
     throw LaunchError("the job takes no calls just now; ask again");
@@ -123,31 +117,46 @@ std::optional<Json> ask_local_job(const std::string& job_id, StatusDetail detail
       first_agent));
 }
 
-std::optional<Json> ask_remote_job(const HostAndPort& address, const std::string& secret,
-                                   StatusDetail detail) {
+std::optional<Json> Inquiry::ask_remote_job(const HostAndPort& address, const std::string& secret) {
   const std::string where = fmt::format("{}:{}", address.host, address.port);
+  std::exception_ptr trouble;
+  for (const os::SocketAddress& each : addresses_of(address.host, address.port)) {
+    try {
+      if (std::optional<Json> answer = ask_at(each, where, secret)) return answer;
+    } catch (const LaunchError&) {
+      if (answer_ || closure_.wrong_key) throw;
+      if (!trouble) trouble = std::current_exception();
+    }
+    connections_.clear();
+    closed_ = 0;
+  }
+  if (trouble) std::rethrow_exception(trouble);
+  return std::nullopt;
+}
+
+std::optional<Json> Inquiry::ask_at(const os::SocketAddress& address, const std::string& where,
+                                    const std::string& secret) {
   // Only a host that says that nobody listens at the port proves that the job is not there.
   const auto no_answer = [&](int error, const std::string& reason) -> std::optional<Json> {
     if (error == ECONNREFUSED) return std::nullopt;
     throw LaunchError(
         fmt::format("no job answers at {} ({}), though one may be running there", where, reason));
   };
-  Inquiry inquiry(detail);
   try {
-    inquiry.call(start_connecting(resolve(address.host, address.port)), join_key(secret));
+    call(start_connecting(address), join_key(secret));
   } catch (const std::system_error& error) {
     return no_answer(error.code().value(), error.code().message());
   }
-  if (!inquiry.wait(kGreetingLimit)) {
+  if (!wait(kGreetingLimit)) {
     throw LaunchError(fmt::format(
         "machine 0 at {} is silent; type sluice status on any other machine of the job", where));
   }
-  if (inquiry.closure().wrong_key) {
+  if (closure_.wrong_key) {
     throw LaunchError(fmt::format(
         "the job at {} has another secret; use its SLUICE_SECRET or --secret-file", where));
   }
-  if (std::optional<Json> status = inquiry.status()) return status;
-  return no_answer(inquiry.closure().error, inquiry.closure().reason);
+  if (std::optional<Json> answer = status()) return answer;
+  return no_answer(closure_.error, closure_.reason);
 }
 
 }  // namespace sluice::cli

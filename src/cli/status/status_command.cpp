@@ -7,6 +7,7 @@
 #include "cli/summary.h"
 #include "launch/net/keys.h"
 #include "launch/option_values.h"
+#include "os/clock.h"
 
 namespace sluice::cli {
 namespace {
@@ -27,10 +28,14 @@ struct StatusOptions {
   bool json = false;
 };
 
-using Fetch = std::function<std::optional<Json>(StatusDetail)>;
+using Fetch = std::function<std::optional<Json>(Inquiry&)>;
 
 Fetch find_job(const StatusOptions& options) {
-  if (options.join.empty()) return std::bind_front(ask_local_job, choose_local_job(options.job));
+  if (options.join.empty()) {
+    return [id = choose_local_job(options.job)](Inquiry& inquiry) {
+      return inquiry.ask_local_job(id);
+    };
+  }
   const std::optional<HostAndPort> address = parse_host_and_port(options.join);
   if (!address) {
     refuse_usage(fmt::format("--join must be HOST:PORT, not '{}'", options.join));
@@ -40,7 +45,9 @@ Fetch find_job(const StatusOptions& options) {
   if (secret.empty()) {
     refuse_usage("--join needs the job's secret; set SLUICE_SECRET or give --secret-file");
   }
-  return std::bind_front(ask_remote_job, *address, secret);
+  return [where = *address, secret](Inquiry& inquiry) {
+    return inquiry.ask_remote_job(where, secret);
+  };
 }
 
 void print(const Json& status, const StatusOptions& options) {
@@ -54,19 +61,41 @@ void print(const Json& status, const StatusOptions& options) {
   flush_output();
 }
 
-// A watch outlasts a machine's silence, and ends with the job.
-void keep_watching(const Fetch& fetch, StatusDetail detail, const StatusOptions& options) {
+// False if the job is not there.
+bool look_once(const Fetch& fetch, const StatusOptions& options) {
+  Inquiry inquiry(options.json ? StatusDetail::kFull : StatusDetail::kBrief);
+  const std::optional<Json> status = fetch(inquiry);
+  if (status) print(*status, options);
+  return status.has_value();
+}
+
+[[noreturn]] void fail_to_find(const StatusOptions& options) {
+  throw LaunchError(
+      options.join.empty()
+          ? "the job has just ended"
+          : fmt::format("no job answers at {}; give --join the address that sluice run was given",
+                        options.join));
+}
+
+// A watch outlasts a machine's silence. Returns the job's exit code, if the job has told it.
+std::optional<int> watch(const Fetch& fetch, const StatusOptions& options) {
+  std::optional<Inquiry> end(std::in_place, StatusDetail::kEnd);
+  if (!fetch(*end)) fail_to_find(options);
   while (true) {
-    std::this_thread::sleep_for(kRefreshInterval);
+    std::string trouble;
     try {
-      const std::optional<Json> status = fetch(detail);
-      if (!status) break;
-      print(*status, options);
+      if (!end->has_open_calls() && !fetch(end.emplace(StatusDetail::kEnd))) return std::nullopt;
+      if (!look_once(fetch, options)) trouble = "the job takes no calls just now";
     } catch (const LaunchError& error) {
-      std::fprintf(stderr, "sluice: %s\n", error.what());
+      trouble = error.what();
     }
+    if (!trouble.empty() && !end->wait_for_exit_code(Time{})) {
+      std::fprintf(stderr, "sluice: %s\n", trouble.c_str());
+    }
+    const Time next_look = os::now() + kRefreshInterval;
+    if (const std::optional<int> code = end->wait_for_exit_code(next_look)) return code;
+    std::this_thread::sleep_for(next_look - os::now());
   }
-  std::fputs("sluice: the job has ended\n", stderr);
 }
 
 }  // namespace
@@ -87,17 +116,15 @@ void show_status(const std::vector<std::string>& arguments) {
   start_libsodium();
 
   const Fetch fetch = find_job(options);
-  const StatusDetail detail = options.json ? StatusDetail::kFull : StatusDetail::kBrief;
-  const std::optional<Json> status = fetch(detail);
-  if (!status) {
-    throw LaunchError(options.join.empty()
-                          ? "the job has just ended"
-                          : fmt::format("no job answers at {}; give --join the address that "
-                                        "sluice run was given",
-                                        options.join));
+  if (!options.watch) {
+    if (!look_once(fetch, options)) fail_to_find(options);
+    return;
   }
-  print(*status, options);
-  if (options.watch) keep_watching(fetch, detail, options);
+  const std::optional<int> code = watch(fetch, options);
+  if (!code) throw LaunchError("the job can no longer be found, and has not said how it ended");
+  if (*code != 0)
+    throw LaunchError(fmt::format("the job has ended with exit code {}", *code), *code);
+  std::fputs("sluice: the job has ended\n", stderr);
 }
 
 }  // namespace sluice::cli

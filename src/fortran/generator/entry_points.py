@@ -2,7 +2,8 @@
 
 import itertools
 
-from table import BUFFERS, CLASS_WRAPPERS, MOST_DIMENSIONS, STRINGS, WIDE_INTEGERS, functions
+from c_interface import prototype
+from table import BUFFERS, STRINGS, WIDE_INTEGERS, Function, functions
 
 RESULTS = {"": "void", "nothing": "void", "int": "int", "address": "MPI_Aint", "real": "double"}
 
@@ -40,6 +41,10 @@ def for_c(argument, by_hand):
         if argument.is_written:
             return f"OutputString({name}, {name}_length)"
         return f"{'trimmed' if kind == 'string' else 'trimmed_at_end'}({name}, {name}_length).c_str()"
+    if kind == "storage":
+        return f"c_storage({name})"
+    if name == "buffer_addr" and not by_hand:
+        return f"OutputStorage({name})"
     if kind in BUFFERS:
         return f"c_buffer({name})"
     if kind in ("Status", "weights"):
@@ -55,15 +60,11 @@ def for_c(argument, by_hand):
     return f"*{name}"
 
 
-def extension_name(function):
-    return f"MPIX_{function.name.split('_', 1)[1]}"
-
-
 def has_a_peer(function, buffer):
     rest = function.arguments[function.arguments.index(buffer) + 1:]
     its_own = itertools.takewhile(lambda argument: argument.kind not in BUFFERS, rest)
     peers = [f"*{argument.name} != MPI_PROC_NULL" for argument in its_own
-             if argument.name in ("dest", "source", "root")]
+             if argument.name in ("dest", "source", "root", "target_rank")]
     return f"({' || '.join(peers) or 'true'})"
 
 
@@ -131,19 +132,30 @@ def sent_items(function):
     return f"{' && '.join(conditions)} ? {items} : 0", "MPI_BYTE" if name.endswith("w") else f"*{datatype}"
 
 
+def refusable(function: Function) -> str:
+    """The FortranCall that says whose error handler hears of a refusal."""
+    comm = "*comm" if any(argument.name == "comm" for argument in function.arguments) else "MPI_COMM_WORLD"
+    is_collective = str("collective" in function.marks).lower()
+    file = "PMPI_File_f2c(*fh)" if function.arguments[0].kind == "File" else "MPI_FILE_NULL"
+    return f'{{"P{function.name}", {comm}, {is_collective}, {file}}}'
+
+
 def plain_body(function):
     by_hand = "by_hand" in function.marks
     arguments = ", ".join(for_c(argument, by_hand) for argument in function.arguments)
     if by_hand:
         call = f"by_hand::{function.row_name.lower()}({arguments})"
-    elif "extension" in function.marks:
-        call = f"{extension_name(function)}()"
     else:
-        call = f"{function.name}{'_c' if function.is_large else ''}({arguments})"
+        call = f"{function.c_name}({arguments})"
+    before = []
+    if function.moves_data:
+        addresses = ", ".join(buffer.name for buffer in function.buffers)
+        before.append(f"if (was_packed_in_doubt({{{addresses}}})) "
+                      f"return set_error(ierror, refuse_gaps({refusable(function)}));")
     if not function.keeps_buffers:
-        return f"forget_buffers();\n  {finish(function, call)}"
+        return "\n  ".join([*before, "forget_buffers();", finish(function, call)])
     buffers = ", ".join(if_touched(function, buffer) for buffer in function.buffers)
-    before, if_made = [], [f'watch_buffers("{function.name}", *request, {{{buffers}}});']
+    if_made = [f'watch_buffers("{function.name}", *request, {{{buffers}}});']
     if sends_a_copy(function):
         before.append(f"SendCopy copy({function.buffers[0].name}, {', '.join(sent_items(function))});")
         if_made.append("copy.give_to(*request);")
@@ -167,7 +179,7 @@ def descriptor_body(function, plain_name):
         given = [f"*{buffer.name}"]
         if buffer.kind in ("message", "buffer"):
             given.append("Access::kWrite" if buffer.is_written else "Access::kRead")
-            steps.append(f"arrays.check_start(*{buffer.name});")
+            steps.append(f"arrays.require_trusted(*{buffer.name});")
         if buffer.kind == "message":
             for argument in arguments[position + 1:position + 3]:
                 steps.append(f"auto own_{argument.name} = *{argument.name};")
@@ -179,16 +191,12 @@ def descriptor_body(function, plain_name):
         steps.append(f"void* {buffer.name}_address = arrays.{buffer.kind}({', '.join(given)});")
         passed[buffer.name] = f"{buffer.name}_address"
     call = f"{plain_name}({', '.join(passed.get(name, name) for _, name in parameters(function))});"
-    comm = "*comm" if any(argument.name == "comm" for argument in arguments) else "MPI_COMM_WORLD"
-    lifetime, request = "kCall", "nullptr"
+    lifetime, request = "kEpoch" if "epoch" in function.marks else "kCall", "nullptr"
     if function.keeps_buffers:
         lifetime = "kPersistent" if function.name.endswith("_init") else "kRequest"
         request = "request"
-    is_collective = str("collective" in function.marks).lower()
-    file = "PMPI_File_f2c(*fh)" if arguments[0].kind == "File" else "MPI_FILE_NULL"
-    refusable = f'{{"P{function.name}", {comm}, {is_collective}, {file}}}'
     return "\n    ".join([
-        f"set_error(ierror, Arrays::run({{{refusable}, Lifetime::{lifetime}, {request}}}, "
+        f"set_error(ierror, Arrays::run({{{refusable(function)}, Lifetime::{lifetime}, {request}}}, "
         "[&](Arrays& arrays) {", *steps, "int code = MPI_SUCCESS;", call, "return code;", "}));"])
 
 
@@ -208,17 +216,20 @@ def old_names(name):
 
 def entry_points_of(function):
     old_name = f"{function.name.lower()}_"
-    if "extension" in function.marks:
-        yield f"int {extension_name(function)}();"
+    if not function.is_declared:
+        yield prototype(function)
     if function.in_old_interfaces:
-        yield from definition(function, old_names(function.name), plain_body(function))
-        if function.moves_data:  # through the old name, which a profiling tool may have taken
+        names = old_names(function.name)
+        if any(argument.name == "baseptr" for argument in function.arguments):
+            names += old_names(f"{function.name}_cptr")
+        yield from definition(function, names, plain_body(function))
+        if function.needs_descriptors:  # through the old name, which a profiling tool may have taken
             for name in old_name, f"p{old_name}":
                 names = [f"{name}fts{end}" for end in ("_", "", "__")]
                 yield from definition(function, names, descriptor_body(function, name), True)
     if not function.in_f08:
         return
-    names = [f"{function.f08_name(profiling).lower()}_" for profiling in (False, True)]
+    names = [f"{name}_" for name in function.f08_symbols()]
     if not function.buffers:
         yield from definition(function, names, plain_body(function))
         return
@@ -243,36 +254,31 @@ def predefined_callbacks():
         yield f"void {spelling}() {{}}"
 
 
-def wrappers_by_rank():
-    for name in CLASS_WRAPPERS:
-        yield f"void {name}_(Descriptor* result, const Descriptor* array);"
-        for rank, end in itertools.product(range(1, MOST_DIMENSIONS + 1), ("_", "", "__")):
-            yield f"void {name}_{rank}{end}(Descriptor* result, const Descriptor* array) {{ {name}_(result, array); }}"
-
-
 def call_table():
     """compiling/inspect.awk explains it. MPI_Ibsend is done with its buffer when it returns."""
     lines = []
     for function in functions():
-        if not function.moves_data:
+        if "c" in function.marks:
             continue
-        places = " ".join(str(function.arguments.index(buffer) + 1) for buffer in function.buffers)
-        use = "keeps" if function.keeps_buffers and function.name != "MPI_Ibsend" else "uses"
+        places = " ".join(str(function.arguments.index(buffer) + 1) for buffer in function.buffers
+                          if function.moves_data)
+        lasts = function.keeps_buffers or "epoch" in function.marks
+        use = "keeps" if lasts and function.name != "MPI_Ibsend" else "uses"
         if sends_a_copy(function) and not function.buffers[0].is_written:
             use = "copies"
         names = [function.f08_name(profiling) for profiling in (False, True)]
         if function.in_old_interfaces:
             names += [f"{prefix}{function.name}{end}" for prefix in ("", "P") for end in ("", "_fts")]
-        lines += [f"{name.lower()} {use} {len(function.arguments) + 1} {places}\n" for name in names]
+        lines += [f"{name.lower()} {use} {places}\n" for name in names]
     return "".join(lines)
 
 
 def source():
     return "\n".join([
-        "// Generated from src/fortran/functions.txt.", "#include <bit>",
+        "// Generated from src/mpi/interface/functions.txt.", "#include <bit>",
         *(f'#include "fortran/{name}.h"' for name in
-          ("arguments", "arrays", "buffer_use", "by_hand", "freed_buffers", "send_copy")),
+          ("arguments", "arrays", "buffer_use", "by_hand", "freed_buffers", "packing", "send_copy")),
         '#pragma GCC diagnostic ignored "-Wunused-parameter"', "using namespace sluice::fortran;",
         "#pragma GCC visibility push(default)", 'extern "C" {',
         *(text for function in functions() for text in entry_points_of(function)),
-        *predefined_callbacks(), *wrappers_by_rank(), "}", ""])
+        *predefined_callbacks(), "}", ""])

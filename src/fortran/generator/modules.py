@@ -3,11 +3,13 @@
 The inner modules and their procedures have the names that they have in MPICH, because those are
 part of the symbols that a program which was built against MPICH imports."""
 
+import itertools
 import textwrap
 
-from table import BUFFERS, CLASS_WRAPPERS, HANDLES, MOST_DIMENSIONS, STRINGS, WIDE_INTEGERS, constants, functions
+from table import BUFFERS, HANDLES, STRINGS, WIDE_INTEGERS, constants, functions
 
 OWNERS = ("Comm", "Type", "Win")  # of attributes
+HANDLE_TYPES = {**{handle: f"MPI_{handle}" for handle in HANDLES}, "Stream": "MPIX_Stream"}
 STATUS_FIELDS = "count_lo, count_hi_and_cancelled, MPI_SOURCE, MPI_TAG, MPI_ERROR"
 
 
@@ -28,12 +30,13 @@ def old_constants():
     # markers.cpp defines these blocks. The kind keeps the first one's layout under -fdefault-integer-8.
     yield from ("INTEGER(KIND=4) MPI_BOTTOM, MPI_IN_PLACE", "INTEGER MPI_STATUS_IGNORE(5)",
                 "INTEGER MPI_STATUSES_IGNORE(5,1), MPI_ERRCODES_IGNORE(1)",
-                "INTEGER MPI_UNWEIGHTED, MPI_WEIGHTS_EMPTY",
+                "INTEGER MPI_UNWEIGHTED, MPI_WEIGHTS_EMPTY, MPI_BUFFER_AUTOMATIC",
                 "CHARACTER MPI_ARGVS_NULL(1,1), MPI_ARGV_NULL(1)")
     for block, members in dict(MPIPRIV1="MPI_BOTTOM, MPI_IN_PLACE, MPI_STATUS_IGNORE",
                                MPIPRIV2="MPI_STATUSES_IGNORE, MPI_ERRCODES_IGNORE",
                                MPIPRIVC="MPI_ARGVS_NULL, MPI_ARGV_NULL",
-                               MPIFCMB5="MPI_UNWEIGHTED", MPIFCMB9="MPI_WEIGHTS_EMPTY").items():
+                               MPIFCMB5="MPI_UNWEIGHTED", MPIFCMB9="MPI_WEIGHTS_EMPTY",
+                               MPIFCMBA="MPI_BUFFER_AUTOMATIC").items():
         yield from (f"COMMON /{block}/ {members}", f"SAVE /{block}/")
 
 
@@ -77,7 +80,8 @@ def f08_declaration(function, argument):
     kind = argument.kind
     if kind in BUFFERS:
         # Without TARGET the compiler may assume that a later call leaves the buffer alone.
-        lasts = function.keeps_buffers or kind not in ("message", "buffer") or function.name.endswith("_begin")
+        lasts = (function.keeps_buffers or kind not in ("message", "buffer") or "epoch" in function.marks
+                 or function.name.endswith("_begin"))
         return declaration(f"type(*), target{', asynchronous' if lasts else ''}", argument, "(..)")
     if argument.is_procedure:
         return f"procedure(MPI_{kind}) :: {argument.name}"
@@ -92,20 +96,25 @@ def f08_declaration(function, argument):
     return declaration(scalar_type(kind) + (", target" if argument.name == "extra_state" else ""), argument)
 
 
+def unchecked(name: str) -> str:
+    return f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {name}"
+
+
 def old_declaration(function, argument):
     """Programs have long passed a scalar for an array of one, and an INTEGER for a LOGICAL. Such
     arguments stay unchecked, and so do all those of a call with a buffer."""
     kind = argument.kind
-    if kind in BUFFERS:
+    if kind in BUFFERS and function.needs_descriptors:
         return declaration("type(*), target", argument, "(..)")
+    if kind in BUFFERS:
+        return f"{unchecked(argument.name)}\ntype(*), target :: {argument.name}(*)"
     if argument.is_procedure:
         return f"external :: {argument.name}"
     if kind in STRINGS and not argument.shape:
         return declaration("character(len=*)", argument)
     if (function.buffers or kind in ("logical", "pointer", "weights")
             or (argument.shape and kind not in WIDE_INTEGERS)):
-        return (f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {argument.name}\n"
-                + declaration("type(*)", argument, "(*)"))
+        return f"{unchecked(argument.name)}\n{declaration('type(*)', argument, '(*)')}"
     if kind == "Status":
         return declaration("integer", argument, "(5)")
     return declaration(scalar_type(kind) + (", target" if argument.name == "newcomm" else ""), argument)
@@ -120,27 +129,24 @@ def interface_body(function, name, declare, error_declaration):
             *([] if function.result else [error_declaration]), f"end {keyword.split()[-1]}"]
 
 
-def descriptor_interface(function, name, error_declaration="integer :: ierror"):
-    body = interface_body(function, f"{name}_fts", old_declaration, error_declaration)
-    return [f"interface {name}", *body, "end interface"]
-
-
-def old_interfaces():
-    """A blocking call with a buffer needs none: the compiler copies a section in and out."""
+def old_interfaces(prefix):
+    """MPI_Pcontrol has none, since programs give it further arguments for their profiling tools."""
     for function in functions():
-        if not function.in_old_interfaces or "extension" in function.marks or function.name == "MPI_Pcontrol":
+        if not function.in_old_interfaces or not function.is_declared or function.name == "MPI_Pcontrol":
             continue
-        if function.keeps_buffers:
-            yield from descriptor_interface(function, function.name)
-        elif not function.buffers:
-            body = interface_body(function, function.name, old_declaration, "integer :: ierror")
-            yield from ("interface", *body, "end interface")
+        name = prefix + function.name
+        error = f"{unchecked('ierror')}\ninteger :: ierror" if function.buffers else "integer :: ierror"
+        generic, specific = (name, f"{name}_fts") if function.needs_descriptors else ("", name)
+        yield from (f"interface {generic}", *interface_body(function, specific, old_declaration, error),
+                    "end interface")
 
 
 def f08_interfaces(profiling):
     for function in functions():
-        if function.in_f08:
-            yield f"interface {'P' if profiling else ''}{function.name}"
+        if function.in_f08 and function.is_declared:
+            # A generic name cannot tell two procedure arguments apart.
+            has_callbacks = any(argument.is_procedure for argument in function.arguments)
+            yield f"interface {'P' if profiling else ''}{function.c_name if has_callbacks else function.name}"
             yield from interface_body(function, function.f08_name(profiling), f08_declaration,
                                       "integer, optional :: ierror")
             yield "end interface"
@@ -148,26 +154,26 @@ def f08_interfaces(profiling):
 
 # ---- Types, and the procedures that modules define
 
-def handle_types(handles):
-    for handle in handles:
-        yield from (f"type, bind(c) :: MPI_{handle}", "integer :: MPI_VAL", "end type")
+def handle_types():
+    for name in HANDLE_TYPES.values():
+        yield from (f"type, bind(c) :: {name}", "integer :: MPI_VAL", "end type")
     yield from ("type, bind(c) :: MPI_Status", f"integer :: {STATUS_FIELDS}", "end type")
 
 
-def comparisons(handles, patterns):
+def comparisons(patterns):
     """Returns the interfaces and the procedures. A pattern is a procedure's name, and for each of its
     two operands whether it is a handle, and not an INTEGER."""
     interfaces, procedures = [], []
-    for handle in handles:
+    for handle, type_name in HANDLE_TYPES.items():
         for word, operator in (("eq", "=="), ("neq", "/=")):
             for pattern, *are_handles in patterns:
-                name = pattern.format(handle, word)
+                name = pattern.format(handle=handle, type=type_name, word=word)
                 interfaces += [f"interface operator({operator})", f"module procedure {name}",
                                "end interface", f"private :: {name}"]
                 operands = list(zip("ab", are_handles))
                 values = (f"{operand}%MPI_VAL" if is_handle else operand for operand, is_handle in operands)
                 procedures += [f"elemental logical function {name}(a, b)",
-                               *(f"{f'type(MPI_{handle})' if is_handle else 'integer'}, intent(in) :: {operand}"
+                               *(f"{f'type({type_name})' if is_handle else 'integer'}, intent(in) :: {operand}"
                                  for operand, is_handle in operands),
                                f"{name} = {f' {operator} '.join(values)}", "end function"]
     return interfaces, procedures
@@ -187,13 +193,13 @@ def sizeof(forms, error_is_optional):
 
 
 def status_conversions():
-    for name, first, second in (("f2f08", "f_status", "f08_status"), ("f082f", "f08_status", "f_status")):
-        yield from (f"subroutine MPI_Status_{name}({first}, {second}, ierror)", "integer :: f_status(5)",
-                    "type(MPI_Status) :: f08_status", "integer, optional :: ierror")
-        for index, field in enumerate(STATUS_FIELDS.split(", "), 1):
-            places = {"f_status": f"f_status({index})", "f08_status": f"f08_status%{field}"}
-            yield f"{places[second]} = {places[first]}"
-        yield from ("if (present(ierror)) ierror = 0", "end subroutine")
+    """C's status has the layout of mpi_f08's."""
+    for prefix, (first, second) in itertools.product(("", "P"), (("f", "f08"), ("f08", "f"), ("c", "f08"), ("f08", "c"))):
+        yield f"subroutine {prefix}MPI_Status_{first}2{second}({first}_status, {second}_status, ierror)"
+        for form in first, second:
+            yield "integer :: f_status(5)" if form == "f" else f"type(MPI_Status) :: {form}_status"
+        yield from ("integer, optional :: ierror", f"{second}_status = transfer({first}_status, {second}_status)",
+                    "if (present(ierror)) ierror = 0", "end subroutine")
 
 
 def handle_conversions():
@@ -254,31 +260,36 @@ F08_MARKERS = (
     'type(MPI_Status), bind(c, name="MPIR_F08_MPI_STATUSES_IGNORE_OBJ"), target :: MPI_STATUSES_IGNORE(1)',
     'integer, bind(c, name="MPIR_F08_MPI_IN_PLACE"), target :: MPI_IN_PLACE',
     'integer, bind(c, name="MPIR_F08_MPI_BOTTOM"), target :: MPI_BOTTOM',
-    "integer, target :: MPI_UNWEIGHTED(1), MPI_WEIGHTS_EMPTY(1), MPI_ERRCODES_IGNORE(1)",
+    "integer, target :: MPI_UNWEIGHTED(1), MPI_WEIGHTS_EMPTY(1), MPI_ERRCODES_IGNORE(1), MPI_BUFFER_AUTOMATIC",
     "character, target :: MPI_ARGV_NULL(1), MPI_ARGVS_NULL(1, 1)")
 
 
 def mpi_modules():
-    handles = [handle for handle in HANDLES if handle != "Session"]
-    operators, comparing = comparisons(handles, [("{}{}", True, True)])
-    yield from module("mpi_constants", [], [*old_constants(), *handle_types(handles), *operators], comparing)
-    types = dict(i="integer", i1="integer(1)", i2="integer(2)", i8="integer(8)", r="real", d="real(8)",
-                 cx="complex", l="logical", ch="character")
-    forms = [(end + vector, type_name, shape) for end, type_name in types.items()
-             for vector, shape in (("", ""), ("v", "(*)"))]
-    yield from module("mpi_sizeofs", [], *sizeof(forms, error_is_optional=False))
-    yield from module("mpi_base", [], [*old_callbacks(), *external_functions("P"), *old_interfaces()])
+    operators, comparing = comparisons([("{handle}{word}", True, True)])
+    yield from module("mpi_constants", [], [*old_constants(), *handle_types(), *operators], comparing)
+
+    def forms(**types):
+        return [(end + vector, type_name, shape) for end, type_name in types.items()
+                for vector, shape in (("", ""), ("v", "(*)"))]
+
+    interface, sizing = sizeof(forms(i="integer", i1="integer(1)", i2="integer(2)", i8="integer(8)", r="real",
+                                     d="real(8)", cx="complex", cx16="complex(8)", l="logical", ch="character"),
+                               error_is_optional=False)
+    _, as_in_mpich_5 = sizeof(forms(i4="integer", r4="real", r8="real(8)", cx8="complex", l4="logical",
+                                    ch1="character"), error_is_optional=False)
+    yield from module("mpi_sizeofs", [], interface, [*sizing, *as_in_mpich_5])
+    yield from module("mpi_base", [], [*old_callbacks(), *old_interfaces(""), *old_interfaces("P")])
     yield from module("mpi", ["mpi_constants", "mpi_sizeofs", "mpi_base"], [])
 
 
 def mpi_f08_modules():
-    operators, comparing = comparisons(HANDLES, [("MPI_{}_{}", True, True), ("MPI_{}_f08_{}_f", True, False),
-                                                 ("MPI_{}_f_{}_f08", False, True)])
+    operators, comparing = comparisons([("{type}_{word}", True, True), ("{type}_f08_{word}_f", True, False),
+                                        ("{type}_f_{word}_f08", False, True)])
     types = {"character": "character(len=*)", "logical": "logical",
              **{f"xint{8 * kind}": f"integer({kind})" for kind in (1, 2, 4, 8)},
              **{f"x{name}{8 * kind}": f"{name}({kind})" for name in ("real", "complex") for kind in (4, 8, 16)}}
     sizeof_interface, sizing = sizeof([(*form, "(..)") for form in types.items()], error_is_optional=True)
-    yield from module("mpi_f08_types", [], [*handle_types(HANDLES), *operators, *sizeof_interface],
+    yield from module("mpi_f08_types", [], [*handle_types(), *operators, *sizeof_interface],
                       [*comparing, *sizing, *status_conversions(), *handle_conversions()])
     yield from module("mpi_f08_compile_constants", ["mpi_f08_types"], f08_constants())
     yield from module("mpi_f08_link_constants", ["mpi_f08_types"], F08_MARKERS)
@@ -289,46 +300,7 @@ def mpi_f08_modules():
     yield from module("mpi_f08", ["pmpi_f08"], f08_interfaces(profiling=False))
 
 
-def f08_address_declaration(function, argument):
-    if argument.kind not in BUFFERS:
-        return f08_declaration(function, argument)
-    return f"!GCC$ ATTRIBUTES NO_ARG_CHECK :: {argument.name}\ntype(*), target :: {argument.name}(*)"
-
-
-def wrapper(name, **parameters):
-    return [f"function {name}({', '.join(parameters)})", *parameters.values(),
-            f"integer(1), pointer :: {name}({', '.join(':' * MOST_DIMENSIONS)})", "end function"]
-
-
-def buffer_wrappers():
-    """See buffer_wrappers.cpp. CLASS(*) loses the span unless it is declared with a rank."""
-    array = "type(*), target, intent(in) :: array(..)"
-    yield from ("interface", *wrapper("sluice_typed", array=array),
-                *wrapper("sluice_section_of", array=array, whole="type(*), intent(in) :: whole(..)"),
-                *wrapper("sluice_strings", array=array, skips="logical(4), value :: skips"), "end interface")
-    for name in CLASS_WRAPPERS:
-        yield f"interface {name}"
-        for rank in range(1, MOST_DIMENSIONS + 1):
-            yield from wrapper(f"{name}_{rank}", array=f"class(*), target, intent(in) :: array({', '.join(':' * rank)})")
-        yield "end interface"
-
-
-def substitute_modules():
-    """The interfaces that compiling/redeclare.awk gives to single calls."""
-    descriptors, addresses = [], []
-    for function in functions():
-        if not function.moves_data or not function.in_old_interfaces:
-            continue
-        for name in function.name, f"P{function.name}":
-            # A call that had no interface may pass an array for the error code.
-            descriptors += descriptor_interface(function, name, "!GCC$ ATTRIBUTES NO_ARG_CHECK :: ierror\ninteger :: ierror")
-            addresses += interface_body(function, name, f08_address_declaration, "integer, optional :: ierror")
-    yield from module("sluice_wrappers", [], buffer_wrappers())
-    yield from module("sluice_descriptors", [], descriptors)
-    yield from module("sluice_f08_addresses", ["mpi_f08_types"], ["interface", *addresses, "end interface"])
-
-
 def source():
-    lines = "\n".join([*mpi_modules(), *mpi_f08_modules(), *substitute_modules()]).splitlines()
-    return "! Generated from src/fortran/functions.txt.\n" + "".join(
+    lines = "\n".join([*mpi_modules(), *mpi_f08_modules()]).splitlines()
+    return "! Generated from src/mpi/interface/functions.txt.\n" + "".join(
         " &\n".join(textwrap.wrap(line, 120, break_long_words=False)) + "\n" for line in lines)

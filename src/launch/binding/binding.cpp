@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <hwloc.h>
 
+#include <fmt/format.h>
 #include <algorithm>
 #include <cstdlib>
 #include <memory>
@@ -130,25 +131,34 @@ std::vector<os::CpuSet> share_out(std::span<const Processor> processors, int ran
 std::vector<os::CpuSet> bind_ranks(const RunOptions& options, std::span<const Program> programs,
                                    const AgentSetup& machine) {
   const JobShape& shape = options.job.shape;
-  const int ranks = options.local_nodes ? shape.ranks : shape.ranks_on(machine.self);
+  const int ranks = options.has_local_nodes() ? shape.ranks : shape.ranks_on(machine.self);
   const os::CpuSet cpus = os::CpuSet::allowed_to();
-  if (options.bind_to == BindTo::kNone || cpus.size() < 2) return {};
+  if (options.bind_to == BindTo::kNone || (cpus.size() < 2 && options.cores_per_rank == 0))
+    return {};
   if (!options.bind_to) {
     constexpr int kMostThreadsPerCore = 8;
     const bool may_fill_cores = ranks > 1 && ranks <= cpus.size() && cpus.size() % ranks == 0 &&
                                 cpus.size() / ranks <= kMostThreadsPerCore;
-    const bool shares_host = machine.nodes_on_host > 1 && !options.local_nodes;
+    const bool shares_host = machine.nodes_on_host > 1 && !options.has_local_nodes();
     if (!may_fill_cores || shares_host || std::ranges::any_of(programs, asks_for_threads) ||
         os::cpu_quota().value_or(ranks) < ranks) {
       return {};
     }
   }
-  const std::vector<Processor> processors = describe_processors(cpus);
+  std::vector<Processor> processors = describe_processors(cpus);
+  if (const std::int64_t wanted = std::int64_t{ranks} * options.cores_per_rank) {
+    if (wanted > count_cores(processors)) {
+      refuse_usage(fmt::format("{} ranks with --cores-per-rank {} need {} cores, and have {} here",
+                               ranks, options.cores_per_rank, wanted, count_cores(processors)));
+    }
+    processors.resize(core_starts(processors, false)[wanted]);
+  }
   if (!options.bind_to && ranks != cpus.size() && ranks != count_cores(processors)) return {};
 
   const std::vector<os::CpuSet> shares =
       share_out(processors, ranks, options.bind_to.value_or(BindTo::kCore));
-  const auto first = shares.begin() + (options.local_nodes ? shape.first_rank(machine.self) : 0);
+  const auto first =
+      shares.begin() + (options.has_local_nodes() ? shape.first_rank(machine.self) : 0);
   return {first, first + shape.ranks_on(machine.self)};
 }
 

@@ -16,7 +16,6 @@
 #include "os/process_state.h"
 #include "os/process_tree.h"
 #include "pmi/mapping.h"
-#include "pmi/meeting.h"
 
 namespace sluice::launch {
 namespace {
@@ -48,20 +47,15 @@ bool ExitGuard::Task::has_ended() const {
   return launch::has_ended(pid) || (process && os::wait_for_input(process.get(), Time{}));
 }
 
-bool ExitGuard::is_needed() { return pmi::number_in(pmi::kWrappedVariable) == 1; }
-
 ExitGuard::ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span<const pid_t> ranks)
     : launcher_(launcher), options_(options) {
-  if (!is_needed()) return;
   for (const pid_t rank : ranks) {
     const pid_t task = os::task_of(rank, launcher_.process());
     if (task != 0) tasks_.push_back({rank, task, os::open_process(task)});
   }
 }
 
-void ExitGuard::on_success() {
-  if (is_needed()) finalize();
-}
+void ExitGuard::on_success() { finalize(); }
 
 void ExitGuard::on_failure(int exit_code) {
   exit_code_ = shell_exit_code(exit_code);
@@ -93,14 +87,14 @@ const ExitGuard::Task* ExitGuard::wrapper_to_hold() const {
   return wrapper;
 }
 
-void ExitGuard::see_failure_through() {
-  if (!is_needed()) return;
+void ExitGuard::see_failure_through(bool is_anothers_task) {
   let_filters_finish();
   const Time deadline = std::max(grace_ends_at_, os::now()) + kFarewellLimit;
-  while (!has_a_task_failed()) {
+  while (!is_anothers_task && !has_a_task_failed()) {
     // We no longer hear from other machines, whose ranks may need all of their grace.
     const bool is_all_over = options_.job.shape.nodes == 1 && have_all_tasks_ended();
-    if (is_all_over || os::now() >= deadline) {
+    if ((is_all_over || os::now() >= deadline) &&
+        std::ranges::none_of(tasks_, os::is_dumping_core, &Task::rank)) {
       launcher_.abort(exit_code_);
       // Lest it take our exit, or that of the wrapper, for the job's end before it has read that.
       os::wait_for_input(launcher_.socket(), os::now() + kDefaultSilenceLimit);

@@ -1,4 +1,4 @@
-// Keeps another launcher from exiting with 0 after a failed job whose ranks run below wrappers.
+// Keeps another launcher from exiting with 0 after a failed job.
 #pragma once
 
 #include <span>
@@ -11,21 +11,19 @@
 namespace sluice::launch {
 
 // The launcher knows only the exit codes of its own children, the tasks, and one such as
-// `./migrate | tee log` hides its rank's. So where the machine's first rank has a wrapper, the
-// agent keeps that rank's connection to the launcher, and can abort the job through it. That kills
-// whatever is left on any machine, so it comes last, and only if no task here is known to have
-// failed. Without a wrapper this does nothing, and rank/hosted/exit_code.h does the job.
+// `./migrate | tee log` hides its rank's. A rank may also leave with 0 by a way that we cannot
+// correct. So the agent keeps its first rank's connection to the launcher, and can abort the job
+// through it. That kills whatever is left on any machine, so it comes last, and only if no task
+// here is known to have failed.
 class ExitGuard {
  public:
-  static bool is_needed();  // and with it the connection
-
   // The ranks must be waiting for their agent.
   ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span<const pid_t> ranks);
 
   void on_success();               // before the ranks may exit; it waits for the launcher
   void on_failure(int exit_code);  // before the ranks hear of it
   // Once they are gone, and the agent has no more to do. It waits for at most the grace.
-  void see_failure_through();
+  void see_failure_through(bool is_anothers_task);
 
  private:
   struct Task {

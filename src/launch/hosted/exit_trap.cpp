@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <cstdint>
 #include <future>
 #include <system_error>
 #include <thread>
@@ -16,11 +17,26 @@ namespace {
 
 constexpr int kAtSystemCall = SIGTRAP | 0x80;
 
+// PTRACE_GET_SYSCALL_INFO of Linux 5.3, which glibc 2.28 does not declare.
+struct SystemCall {
+  static constexpr long kRequest = 0x420e;
+  static constexpr std::uint8_t kAtEntry = 1;
+
+  std::uint8_t stage;
+  std::uint32_t architecture;
+  std::uint64_t instruction_pointer;
+  std::uint64_t stack_pointer;
+  std::uint64_t number;
+  std::uint64_t arguments[6];
+};
+
 bool is_about_to_exit_with_0(pid_t wrapper) {
-  __ptrace_syscall_info call{};
-  if (ptrace(PTRACE_GET_SYSCALL_INFO, wrapper, sizeof call, &call) < 0) return true;  // it may be
-  return call.op == PTRACE_SYSCALL_INFO_ENTRY && call.entry.nr == SYS_exit_group &&
-         call.entry.args[0] % 256 == 0;
+  SystemCall call{};
+  if (syscall(SYS_ptrace, SystemCall::kRequest, wrapper, sizeof call, &call) < 0) {
+    return true;  // it may be
+  }
+  return call.stage == SystemCall::kAtEntry && call.number == SYS_exit_group &&
+         call.arguments[0] % 256 == 0;
 }
 
 // Until it has ended. Its parent hears of that only after we have.

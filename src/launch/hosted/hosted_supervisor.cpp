@@ -18,28 +18,29 @@ namespace {
 // When one agent ends, the launcher may stop listening to all of them.
 constexpr Duration kAnnouncersHeadStart = std::chrono::milliseconds(250);
 constexpr Duration kDeputyTimeout = std::chrono::seconds(5);
+constexpr Duration kEchoTimeout = std::chrono::seconds(1);
 // After a failure, survivors wait no longer than this for the report, and for the line.
 constexpr Duration kWritersHeadStart = std::chrono::seconds(2);
 constexpr Duration kLongestPause = std::chrono::milliseconds(10);  // between turns of the agent
 
-// The kernel still takes calls for a suspended agent, and refuses them for one that has left. When
-// in doubt we say no, since two lines are better than none.
-bool has_left(const os::SocketAddress& agent) try {
+// The kernel still takes calls for a suspended agent, and refuses them for one that has left.
+// Returns 0 or the error.
+int try_call(const os::SocketAddress& agent) try {
   constexpr int kTimeoutMs = 500;
   const os::FileDescriptor call = start_connecting(agent);
   pollfd answer{.fd = call.get(), .events = POLLOUT};
-  poll(&answer, 1, kTimeoutMs);
+  if (poll(&answer, 1, kTimeoutMs) != 1) return ETIMEDOUT;
   int error = 0;
   socklen_t length = sizeof error;
   getsockopt(call.get(), SOL_SOCKET, SO_ERROR, &error, &length);
-  return error == ECONNREFUSED;
+  return error;
 } catch (const std::system_error& error) {
-  return error.code().value() == ECONNREFUSED;
+  return error.code().value();
 }
 
 AgentSetup for_hosting(AgentSetup setup) {
   setup.is_supervised = setup.job.shape.nodes > 1;  // by the other machines
-  if (setup.is_supervised && setup.self == 0) setup.deputy = setup.addresses[1];
+  if (setup.is_supervised && setup.self == 0) setup.deputy = setup.addresses[deputy_of(setup.job)];
   setup.owner_fails_ranks = true;
   return setup;
 }
@@ -50,7 +51,7 @@ HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, 
                                    ExitGuard& exit_guard, os::EventLoop& loop)
     : options_(options),
       self_(setup.self),
-      deputys_address_(setup.addresses.size() > 1 ? setup.addresses[1] : os::SocketAddress{}),
+      other_speaker_(setup.addresses[self_ == 0 ? deputy_of(setup.job) : 0]),
       final_report_(options, self_),
       ranks_(ranks),
       exit_guard_(exit_guard),
@@ -81,11 +82,20 @@ void HostedSupervisor::run() {
   const bool has_lost_output = !failed_ && agent_.has_lost_a_filter();
   if (has_lost_output) exit_guard_.on_failure(os::exit_code_for_signal(SIGPIPE));
   const bool is_success = !failed_ && !has_lost_output;
+  const std::optional<JobFailure>& failure = agent_.machine().failure();
+  status_service_.watchers().tell_end(is_success ? 0
+                                      : failure  ? shell_exit_code(failure->exit_code)
+                                                 : kExitFailure);
   Errands parting;
   if (is_success) parting.add([this] { exit_guard_.on_success(); });
   wait_for(parting, kNever);
   ranks_.say_farewell();
-  if (!is_success) exit_guard_.see_failure_through();
+  // An abort would cut a core dump short, and only the crashed rank's machine knows when that ends.
+  const bool may_dump_elsewhere = failure && failure->blame == Blame::on_rank() &&
+                                  failure->declared_by != self_ &&
+                                  failure->exit_code > os::exit_code_for_signal(0) &&
+                                  failure->exit_code != os::exit_code_for_signal(SIGKILL);
+  if (!is_success) exit_guard_.see_failure_through(may_dump_elsewhere);
 }
 
 // No machine's ranks return from MPI_Finalize before the report is there.
@@ -124,18 +134,32 @@ void HostedSupervisor::notice_failure() {
 }
 
 // All machines share one standard error, so only one speaks. If machine 0 blames itself, that is
-// normally machine 1. But when the whole job has been suspended, every machine blames itself. So
-// machine 0 waits to hear what machine 1 thinks, and until then there is no answer. A machine 1
-// that says nothing has either given us up, spoken and left, or is still suspended.
+// normally its deputy. But when the whole job has been suspended, every machine blames itself. So
+// machine 0 waits to hear what the deputy thinks, and until then there is no answer. A deputy that
+// says nothing has either given us up, spoken and left, or is still suspended. In doubt we speak,
+// since two lines are better than none.
 std::optional<bool> HostedSupervisor::is_announcer(const JobFailure& failure) {
-  const NodeId announcer = announcer_of(failure, options_.job.shape);
+  const NodeId announcer = announcer_of(failure, options_.job);
+  if (announcer != self_ && self_ == deputy_of(options_.job)) return must_stand_in(failure);
   if (self_ != 0 || announcer == 0 || failure.declared_by != 0) return announcer == self_;
-  if (const std::optional<JobFailure>& deputys = agent_.machine().deputys_failure()) {
-    return announcer_of(*deputys, options_.job.shape) == 0;
+  if (const std::optional<JobFailure>& deputys = agent_.machine().other_speakers_failure()) {
+    return announcer_of(*deputys, options_.job) == 0;
   }
-  deputy_heard_by_ = std::min(deputy_heard_by_, os::now() + kDeputyTimeout);
-  if (os::now() < deputy_heard_by_) return std::nullopt;
-  return !has_left(deputys_address_);
+  other_speaker_heard_by_ = std::min(other_speaker_heard_by_, os::now() + kDeputyTimeout);
+  if (os::now() < other_speaker_heard_by_) return std::nullopt;
+  return try_call(other_speaker_) != ECONNREFUSED;
+}
+
+// Machine 0 may have been lost along with the one that is blamed. If not, it repeats the news to
+// us.
+std::optional<bool> HostedSupervisor::must_stand_in(const JobFailure& failure) {
+  if (failure.blame.kind != Blame::Kind::kMachine || failure.blame.machine == self_ ||
+      agent_.machine().other_speakers_failure()) {
+    return false;
+  }
+  other_speaker_heard_by_ = std::min(other_speaker_heard_by_, os::now() + kEchoTimeout);
+  if (os::now() < other_speaker_heard_by_) return std::nullopt;
+  return try_call(other_speaker_) != 0;
 }
 
 bool HostedSupervisor::is_over() {

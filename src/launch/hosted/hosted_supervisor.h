@@ -30,6 +30,7 @@ class HostedSupervisor {
   void report_success();
   void notice_failure();
   std::optional<bool> is_announcer(const JobFailure& failure);
+  std::optional<bool> must_stand_in(const JobFailure& failure);
   bool is_over();
   void say(const std::string& line);
   void begin_report();
@@ -38,7 +39,7 @@ class HostedSupervisor {
 
   const RunOptions& options_;
   const NodeId self_;
-  const os::SocketAddress deputys_address_;
+  const os::SocketAddress other_speaker_;  // machine 0 for the deputy, and the deputy for machine 0
   const FinalReport final_report_;
   RankLines& ranks_;
   ExitGuard& exit_guard_;
@@ -50,7 +51,7 @@ class HostedSupervisor {
   Errands reporting_;
   bool report_has_failed_ = false;
   bool failed_ = false;
-  Time deputy_heard_by_ = kNever;
+  Time other_speaker_heard_by_ = kNever;
   Time stay_until_{};
   Countdown countdown_;
 };

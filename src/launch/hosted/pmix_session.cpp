@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <fmt/format.h>
+#include <pmix.h>
 
 #include <cstdlib>
 #include <memory>
@@ -51,6 +52,8 @@ const Libpmix& pmix() {
   return functions;
 }
 
+pmix_proc_t self{};  // libpmix has one connection for the whole process
+
 void check(pmix_status_t status, const char* call) {
   if (status == PMIX_SUCCESS) return;
   throw std::runtime_error(fmt::format("{} failed with {} while the job was starting", call,
@@ -75,21 +78,21 @@ std::unique_ptr<pmix_value_t, FreeValue> value_of(pmix_proc_t process, pmix_rank
   return value;
 }
 
-}  // namespace
-
-PmixSession::PmixSession() { check(pmix().init(&self_, nullptr, 0), "PMIx_Init"); }
-
-std::optional<int> PmixSession::number(pmix_rank_t rank, const char* key) const {
-  const auto value = value_of(self_, rank, key, PMIX_UINT32);
+std::optional<int> number(pmix_rank_t rank, const char* key) {
+  const auto value = value_of(self, rank, key, PMIX_UINT32);
   return value ? std::optional(static_cast<int>(value->data.uint32)) : std::nullopt;
 }
+
+}  // namespace
+
+PmixSession::PmixSession() { check(pmix().init(&self, nullptr, 0), "PMIx_Init"); }
 
 int PmixSession::size() const {
   if (const std::optional<int> ranks = number(PMIX_RANK_WILDCARD, PMIX_JOB_SIZE)) return *ranks;
   throw std::runtime_error("the PMIx launcher does not say how many ranks the job has");
 }
 
-int PmixSession::application() const { return number(self_.rank, PMIX_APPNUM).value_or(0); }
+int PmixSession::application() const { return number(self.rank, PMIX_APPNUM).value_or(0); }
 
 void PmixSession::put(const std::string& key, const std::string& value) const {
   pmix_value_t copied{.type = PMIX_STRING, .data = {.string = const_cast<char*>(value.c_str())}};
@@ -97,7 +100,7 @@ void PmixSession::put(const std::string& key, const std::string& value) const {
 }
 
 std::optional<std::string> PmixSession::find(const std::string& key, int owner) const {
-  const auto value = value_of(self_, owner, key.c_str(), PMIX_STRING);
+  const auto value = value_of(self, owner, key.c_str(), PMIX_STRING);
   return value ? std::optional<std::string>(value->data.string) : std::nullopt;
 }
 

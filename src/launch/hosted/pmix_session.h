@@ -1,8 +1,6 @@
 // One rank's connection to a PMIx launcher, through libpmix.
 #pragma once
 
-#include <pmix.h>
-
 #include <optional>
 #include <string>
 
@@ -23,11 +21,6 @@ class PmixSession {
   void finalize() const;
   // Another thread may be in fence().
   void abort(int exit_code) const;
-
- private:
-  std::optional<int> number(pmix_rank_t rank, const char* key) const;
-
-  pmix_proc_t self_{};
 };
 
 }  // namespace sluice::launch

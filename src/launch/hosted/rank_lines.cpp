@@ -16,6 +16,7 @@
 #include "os/cpu_set.h"
 #include "os/host_name.h"
 #include "os/local_socket.h"
+#include "os/newer_linux.h"
 #include "os/process_state.h"
 #include "os/unwanted_sockets.h"
 #include "pmi/meeting.h"
@@ -92,7 +93,7 @@ void RankLines::kill_the_rest() const {
   for (const auto& [rank, line] : lines_) {
     if (line.has_left || line.pid == 0 || os::is_dumping_core(line.pid)) continue;
     if (line.process) {
-      syscall(SYS_pidfd_send_signal, line.process.get(), SIGKILL, nullptr, 0);
+      syscall(os::kPidfdSendSignal, line.process.get(), SIGKILL, nullptr, 0);
     } else {
       kill(line.pid, SIGKILL);  // before Linux 5.3
     }

@@ -7,6 +7,7 @@
 
 #include "launch/hosted/hosted.h"
 #include "launch/hosted/pmix_session.h"
+#include "launch/job_name.h"
 #include "launch/process/errands.h"
 #include "launch/report/report_file.h"
 #include "os/ancestors.h"
@@ -63,8 +64,9 @@ bool has_task_had_its_job() { return os::wait_for_input(pmi::kLentLauncherSocket
 
 // No agent may have come so far as to remove the report of an earlier job.
 void withdraw_earlier_report(FileTime written_before = FileTime::max()) {
-  const char* const path = std::getenv("SLUICE_REPORT");
-  if (!path) return;
+  const std::string path =
+      expand_job_name(pmi::setting_in("SLUICE_REPORT"), pmi::setting_in("SLUICE_JOB_NAME"));
+  if (path.empty()) return;
   Errands work;  // the job's end must not wait for a file server
   work.add([path, written_before] {
     std::error_code missing;
@@ -120,7 +122,9 @@ class Sentinel {
     // whether a PMIx task's MPI program is still to come.
     if (!speaks_pmi_ &&
         (has_called_launcher_ || is_wrapped || std::getenv("OMPI_COMM_WORLD_RANK"))) {
-      if (!is_wrapped && program_.known_status() != 0) withdraw_earlier_report();
+      // A tool that follows the task's MPI program has no sentinel.
+      if (program_.known_status() != 0)
+        withdraw_earlier_report(is_wrapped ? began_ : FileTime::max());
       return;
     }
     const int status = program_.known_status();

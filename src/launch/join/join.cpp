@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/build_id.h"
-#include "launch/join/launch_notes.h"
 #include "launch/net/interfaces.h"
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
@@ -26,10 +25,11 @@ std::string rank_counts_of(const RunOptions& options) {
 std::map<std::string, std::string> terms_of(const RunOptions& options) {
   const JobSettings& job = options.job;
   return {{kVersionTerm, fmt::format("{} (build {})", version(), build_id())},
-          {"--job-name", options.join->job_name.empty() ? "unset" : options.join->job_name},
-          {"the Slurm step", options.join->slurm_step.empty() ? "unset" : options.join->slurm_step},
+          {"--job-name", options.join->is_by_invitation ? "" : options.job_name},
           {"-n", rank_counts_of(options)},
           {"--nodes", std::to_string(job.shape.nodes)},
+          {"--restarts", std::to_string(options.restarts)},
+          {"--spares", std::to_string(options.spares)},
           {"--pool", format_size(job.pool_bytes)},
           {"--send-limit", format_size(job.send_limit_bytes)},
           {"--recovery", name_of(job.recovery, kRecoveryNames)},
@@ -42,7 +42,7 @@ std::map<std::string, std::string> terms_of(const RunOptions& options) {
 
 std::vector<std::vector<std::string>> commands_of(const RunOptions& options) {
   std::vector<std::vector<std::string>> commands;
-  if (!options.join->job_name.empty()) return commands;  // the name says which job this is
+  if (!options.join->compares_commands) return commands;
   for (const AppContext& each : options.applications) commands.push_back(each.command);
   return commands;
 }
@@ -55,56 +55,61 @@ std::optional<os::SocketAddress> chosen_address(const Applicant& applicant) {
   return is_loopback(address) ? std::nullopt : std::optional(address);
 }
 
+// A guest that finds machine 0 on loopback cannot tell by which family the others find this host.
+os::SocketAddress default_link_address(const Applicant& applicant) {
+  if (const auto loopback = explicit_loopback(*applicant.options.join)) return *loopback;
+  const bool may_be_ipv6 =
+      applicant.application.node != 0 && is_loopback(applicant.join_address) && has_outward_ipv6();
+  return any_interface(may_be_ipv6 ? AF_INET6 : applicant.join_address.any.sa_family);
+}
+
 // Ports next to the join's are the ones that a firewall is likely to let through.
-os::FileDescriptor listen_for_links(const Applicant& applicant) {
+os::FileDescriptor listen_for_links(const Applicant& applicant, const os::SocketAddress& address) {
   const std::uint16_t join_port = applicant.options.join->port;
-  const os::SocketAddress address = applicant.link_address.value_or(applicant.listening_address(0));
   if (applicant.options.join->is_by_invitation) return listen_on(address);
-  for (std::uint16_t port = join_port + 1; port != 0; ++port) {
-    try {
-      return listen_on(with_port(address, port));
-    } catch (const std::system_error& error) {
-      if (error.code() != std::errc::address_in_use) {
-        throw LaunchError(fmt::format("cannot listen on port {}: {}; give --join another address",
-                                      port, error.code().message()));
-      }
-    }
+  try {
+    return listen_from(address, join_port + 1);
+  } catch (const std::system_error& error) {
+    throw LaunchError(
+        fmt::format("cannot listen on a port above {}: {}; give --join another address", join_port,
+                    error.code().message()));
   }
-  throw LaunchError(fmt::format("no port above {} is free; give --join a lower one", join_port));
 }
 
 }  // namespace
 
 Key join_key(const std::string& secret) { return derive_key(Key{}, {"join key", secret}); }
 
+std::optional<os::SocketAddress> explicit_loopback(const JoinOptions& join) {
+  if (join.host == "localhost") return loopback_address();
+  const std::optional<os::SocketAddress> address = address_in_numbers(join.host);
+  return address && is_loopback(*address) && host_of(*address) == join.host ? address
+                                                                            : std::nullopt;
+}
+
 Applicant::Applicant(const RunOptions& options)
     : options(options),
-      join_address(resolve(options.join->host, options.join->port)),
       key(join_key(options.join->secret)),
-      link_address(chosen_address(*this)),
-      link_listener(listen_for_links(*this)),
       application{.terms = terms_of(options),
                   .commands = commands_of(options),
                   .node = options.join->self,
                   .attempt = random_bytes(16),
                   .host_name = os::host_name(),
-                  .boot_id = boot_id(),
-                  .link_host = link_address ? host_of(*link_address) : "",
-                  .link_port = port_of(local_address(link_listener.get()))} {}
-
-os::SocketAddress Applicant::listening_address(std::uint16_t port) const {
-  // A host's own name often resolves to loopback on that host alone, so only an explicit loopback
-  // address means that the job stays here.
-  const std::string& host = options.join->host;
-  const bool stays_here =
-      is_loopback(join_address) && (host == "localhost" || host == host_of(join_address));
-  return with_port(stays_here ? join_address : any_interface(join_address), port);
+                  .boot_id = boot_id()} {
+  const os::SocketAddress likeliest =
+      address_in_numbers(options.join->host).value_or(any_interface(AF_INET));
+  meet_at(with_port(explicit_loopback(*options.join).value_or(likeliest), options.join->port));
 }
 
-void Applicant::tell_next_launch(const std::string& note, const std::string& text) const {
-  if (options.join->is_by_invitation) return;  // another launcher restarts no single machine
-  // The last guest to come waits for a whole timeout from then.
-  leave_note(note, text, 2 * options.start_timeout());
+void Applicant::meet_at(const os::SocketAddress& address) {
+  join_address = address;
+  const std::optional<os::SocketAddress> chosen = chosen_address(*this);
+  const os::SocketAddress wanted = chosen ? *chosen : default_link_address(*this);
+  if (link_listener && host_of(local_address(link_listener.get())) == host_of(wanted)) return;
+  link_listener = {};  // which frees its port
+  link_listener = listen_for_links(*this, wanted);
+  application.link_host = chosen ? host_of(*chosen) : "";
+  application.link_port = port_of(local_address(link_listener.get()));
 }
 
 AgentSetup Applicant::take_place_in(const JoinRoster& roster) {
@@ -116,7 +121,7 @@ AgentSetup Applicant::take_place_in(const JoinRoster& roster) {
                    .nodes_on_host = roster.nodes_on_host.at(application.node),
                    .grace = options.grace,
                    .start_timeout = options.start_timeout(),
-                   .has_path_to_root = roster.can_check_in};
+                   .has_path_to_root = roster.can_check_in && roster.links_use_joins_network};
   for (NodeId node = 0; node < options.job.shape.nodes; ++node) {
     const std::uint16_t port = roster.link_ports.at(node);
     const std::string& host = roster.hosts.at(node);
@@ -125,7 +130,9 @@ AgentSetup Applicant::take_place_in(const JoinRoster& roster) {
     os::SocketAddress seen = resolve(host.substr(0, zone), port);
     if (zone != std::string::npos) seen.v6.sin6_scope_id = join_address.v6.sin6_scope_id;
     // Loopback there means machine 0's host, which we reach as we reached machine 0.
-    setup.addresses.push_back(is_loopback(seen) ? with_port(join_address, port) : seen);
+    const bool is_machine_zeros =
+        is_loopback(seen) && (application.node != 0 || explicit_loopback(*options.join));
+    setup.addresses.push_back(is_machine_zeros ? with_port(join_address, port) : seen);
   }
   return setup;
 }

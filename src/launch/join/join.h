@@ -17,19 +17,6 @@ namespace sluice::launch {
 
 inline constexpr const char* kVersionTerm = "Sluice version";
 
-// One run of machine 0's `sluice run`, among those that follow each other on a port.
-struct HostLaunch {
-  std::string attempt;
-  std::string boot_id;
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostLaunch, attempt, boot_id)
-
-// The attempt of the HostLaunch whose job a guest has begun, and has not ended well. Each address
-// has a note of its own, since the user may run several series on one host.
-inline std::string last_job_note(const JoinOptions& join) {
-  return "sluice:last-job:" + join.host + ":" + std::to_string(join.port);
-}
-
 struct Application {
   // What all machines must agree on, by the name that the user knows it by.
   std::map<std::string, std::string> terms;
@@ -40,13 +27,11 @@ struct Application {
   std::string boot_id;    // the same for machines that share their cores
   std::string link_host;  // empty: the address that this message comes from
   std::uint16_t link_port = 0;
-  HostLaunch seated_at;  // whose job may have begun with this guest; empty if there is none
-  std::string last_job;  // the text of last_job_note() on its host
+  std::string seated_by;  // the attempt of a machine 0 whose job may have begun with this guest
 };
 // A field may be missing, so that another version is understood well enough to be refused.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Application, terms, commands, node, attempt,
-                                                host_name, boot_id, link_host, link_port, seated_at,
-                                                last_job)
+                                                host_name, boot_id, link_host, link_port, seated_by)
 
 // A guest's first message, which proves the key and must be short. It has only the version's term.
 inline Application introduction_of(const Application& whole) {
@@ -65,16 +50,17 @@ struct JoinRoster {
   std::vector<std::uint16_t> link_ports;
   std::vector<std::int32_t> nodes_on_host;
   bool can_check_in = false;  // every machine with machine 0, during a slow start
+  bool links_use_joins_network = true;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, host_names, hosts, link_ports, nodes_on_host,
-                                   can_check_in)
+                                   can_check_in, links_use_joins_network)
 
 // Machine 0's answer has one of these keys.
 inline constexpr const char* kRosterKey = "roster";
 inline constexpr const char* kRefusalKey = "refusal";  // a line for the user
 // Beside a refusal that may not last, as when the port still belongs to the job before.
 inline constexpr const char* kCallAgainKey = "call again";
-// Not an answer, but the HostLaunch that has just seated the guest. Nothing is sent back: a machine
+// Not an answer, but the attempt that has just seated the guest. Nothing is sent back: a machine
 // 0 that is killed with bytes unread resets its calls, which its guests could not tell from a cut.
 inline constexpr const char* kSeatedKey = "seated";
 // Not an answer, but a question to a guest that waits for one. The guest sends it back.
@@ -87,24 +73,24 @@ inline constexpr int kJoinProbes = 3;
 // The key of the join's port.
 Key join_key(const std::string& secret);
 
-// What every machine does in a join, machine 0 included. Making one opens the port for this
-// machine's links, so that the application can name it. take_place_in() hands that port on to the
-// agent.
+// The address, if HOST says that the job stays on this host. A host's own name often resolves to
+// loopback on that host alone, so that does not count.
+std::optional<os::SocketAddress> explicit_loopback(const JoinOptions& join);
+
+// What every machine does in a join, machine 0 included. Making one opens the port for its links,
+// without looking any name up. All of it throws LaunchError.
 struct Applicant {
-  // Throws LaunchError.
   explicit Applicant(const RunOptions& options);
 
-  // Where this machine should listen for a given port.
-  os::SocketAddress listening_address(std::uint16_t port) const;
-  // Leaves one of launch_notes.h, for as long as a guest of this join may still be calling.
-  void tell_next_launch(const std::string& note, const std::string& text) const;
+  // Takes machine 0 to be at this address, and opens a port for this machine's links to match, so
+  // that the application can name it. take_place_in() hands that port on to the agent.
+  void meet_at(const os::SocketAddress& address);
   // Ends the join on this side. Call it once.
   AgentSetup take_place_in(const JoinRoster& roster);
 
   const RunOptions& options;
   os::SocketAddress join_address;
-  const Key key;                                        // of the join's port
-  const std::optional<os::SocketAddress> link_address;  // if --interface chose one
+  const Key key;  // of the join's port
   os::FileDescriptor link_listener;
   Application application;
 };

@@ -5,8 +5,8 @@
 
 #include <thread>
 
+#include "launch/join/check_in.h"
 #include "launch/join/join.h"
-#include "launch/join/launch_notes.h"
 #include "launch/net/sockets.h"
 #include "launch/option_values.h"
 #include "launch/start_notice.h"
@@ -20,6 +20,10 @@ using namespace std::chrono_literals;
 
 // Machine 0 knows who is missing, so once we have reached it, its time limit should end the join.
 constexpr Duration kAnswerAllowance = 2s;
+
+// Looking a name up can take long during a cut. So we keep to an address that has answered, until
+// machine 0 must have given us up, and may have come back at another.
+constexpr Duration kAddressLifetime = 30s;
 
 // A call that the network has damaged fails its check just like one with another secret.
 constexpr int kFailedChecksOfAWrongSecret = 8;
@@ -66,23 +70,26 @@ class Guest {
         deadline_(os::now() + options.start_timeout()) {}
 
   AgentSetup join() {
-    const std::string note = last_job_note(*options_.join);
-    applicant_.application.last_job = read_note(note).value_or("");
-    for (int failed_calls = 0; call(), !roster_; ++failed_calls) {
+    for (int failed_calls = 0; call_each_address(), !roster_; ++failed_calls) {
       if (refusal_) throw LaunchError(*refusal_);
       if (failed_checks_ >= kFailedChecksOfAWrongSecret) throw LaunchError(wrong_secret_line());
       if (os::now() >= deadline_) throw LaunchError(timeout_line());
       consider_notice();
-      if (!reached_) turn_to_address(failed_calls + 1);
       std::this_thread::sleep_for(pause_before_call(failed_calls, options_.job.shape.nodes));
     }
-    applicant_.tell_next_launch(note, applicant_.application.seated_at.attempt);
     AgentSetup setup = applicant_.take_place_in(*roster_);
     setup.is_late = !was_seated_in_this_call_;
+    if (roster_->can_check_in && !roster_->links_use_joins_network) {
+      const Time first = os::now() + (setup.is_late ? Duration{} : CheckIns::kSlowStart);
+      setup.while_starting = std::bind_front(
+          &GuestCheckIn::advance, std::make_shared<GuestCheckIn>(applicant_, loop_, first));
+    }
     return setup;
   }
 
  private:
+  enum class Purpose : std::uint8_t { kKnock, kApply };
+
   // Once machine 0 is reached, it speaks for all. So it does under another launcher, where all
   // machines share one standard error.
   void consider_notice() {
@@ -90,18 +97,36 @@ class Guest {
     notice_.print(fmt::format("the join waits for machine 0 at {} ({})", where_, trouble_));
   }
 
-  void turn_to_address(std::size_t turn) {
+  // A name may become known only later, as a pod's or a cloud node's does.
+  std::vector<os::SocketAddress> look_up_machine_zero() try {
     const JoinOptions& join = *options_.join;
-    if (join.other_hosts.empty()) return;
-    const std::size_t index = turn % (join.other_hosts.size() + 1);
-    applicant_.join_address =
-        resolve(index == 0 ? join.host : join.other_hosts[index - 1], join.port);
+    std::vector<os::SocketAddress> addresses = addresses_of(join.host, join.port);
+    for (const std::string& host : join.other_hosts) addresses.push_back(resolve(host, join.port));
+    address_count_ = addresses.size();
+    return addresses;
+  } catch (const UnknownHost& error) {
+    trouble_ = error.what();
+    return reached_ ? std::vector{applicant_.join_address} : std::vector<os::SocketAddress>{};
+  }
+
+  void call_each_address() {
+    if (os::now() < keeps_address_until_) return call(Purpose::kApply);
+    const std::vector<os::SocketAddress> addresses = look_up_machine_zero();
+    for (const os::SocketAddress& address : addresses) {
+      // Datagrams need all machines to use one family. Machine 0 may have come up only after we
+      // tried the first, which therefore gets another turn before we settle for the second.
+      const bool only_knocks =
+          address.any.sa_family != addresses.front().any.sa_family && !knows_that_it_is_up_;
+      applicant_.meet_at(address);
+      call(only_knocks ? Purpose::kKnock : Purpose::kApply);
+      if (was_greeted_in_this_call_ || os::now() >= deadline_) return;
+    }
   }
 
   os::FileDescriptor dial(Time until) const {
     const os::SocketAddress& address = applicant_.join_address;
     // If the job has begun, machine 0 takes us for lost unless we get through soon.
-    const bool has_lost_its_call = !applicant_.application.seated_at.attempt.empty();
+    const bool has_lost_its_call = !applicant_.application.seated_by.empty();
     os::FileDescriptor socket =
         has_lost_its_call ? dial_in_haste(address, longest_pause(options_.job.shape.nodes), until)
                           : start_connecting(address);
@@ -109,24 +134,26 @@ class Guest {
     return socket;
   }
 
-  void call() try {
+  void call(Purpose purpose) try {
     bool closed = false;
-    was_seated_in_this_call_ = false;
+    was_greeted_in_this_call_ = was_seated_in_this_call_ = false;
     const auto on_closed = [&](const SecureConnection::Closure& closure) {
       closed = true;
       trouble_ = closure.reason;
       // Had the job begun with us, the roster would have come first. So machine 0 may restart.
-      if (closure.peer_hung_up && was_seated_in_this_call_) applicant_.application.seated_at = {};
+      if (closure.peer_hung_up && was_seated_in_this_call_) applicant_.application.seated_by = {};
       if (closure.wrong_key) ++failed_checks_;
     };
-    const Time greeting_due =
-        os::now() + greeting_limit(unanswered_calls_, options_.join->other_hosts.size() + 1);
+    const Time greeting_due = os::now() + greeting_limit(unanswered_calls_, address_count_);
     SecureConnection connection(
         loop_, dial(std::min(deadline_, greeting_due)), SecureConnection::Role::kCaller,
         applicant_.key, {[&](const Message& answer) { on_answer(answer, connection); }, on_closed});
-    connection.send(introduction_of(applicant_.application));
-    connection.send(applicant_.application);
+    if (purpose == Purpose::kApply) {
+      connection.send(introduction_of(applicant_.application));
+      connection.send(applicant_.application);
+    }
     while (!closed && !roster_ && !refusal_) {
+      if (connection.was_greeted() && purpose == Purpose::kKnock) break;
       if (connection.was_greeted() && !std::exchange(reached_, true)) {
         deadline_ = os::now() + options_.start_timeout() + kAnswerAllowance;
       }
@@ -134,11 +161,14 @@ class Guest {
       if (os::now() >= until) {
         if (connection.was_greeted()) trouble_ = "it still waits for other machines";
         ++unanswered_calls_;
-        return;
+        break;
       }
       consider_notice();
       loop_.run_once(std::min(until, notice_.due()));
     }
+    if (!connection.was_greeted()) return;
+    was_greeted_in_this_call_ = knows_that_it_is_up_ = true;
+    if (purpose == Purpose::kApply) keeps_address_until_ = os::now() + kAddressLifetime;
   } catch (const std::system_error& error) {
     trouble_ = error.code().message();
   }
@@ -146,7 +176,7 @@ class Guest {
   void on_answer(const Message& answer, SecureConnection& connection) {
     failed_checks_ = 0;
     if (answer.contains(kSeatedKey)) {
-      applicant_.application.seated_at = answer.at(kSeatedKey).get<HostLaunch>();
+      applicant_.application.seated_by = answer.at(kSeatedKey).get<std::string>();
       was_seated_in_this_call_ = true;
     } else if (answer.contains(kRollCallKey)) {
       connection.send(answer);
@@ -197,9 +227,13 @@ class Guest {
   const std::string where_;
   StartNotice notice_;
   Time deadline_;
+  std::size_t address_count_ = 1;
+  Time keeps_address_until_{};
+  bool knows_that_it_is_up_ = options_.join->is_by_invitation;
   std::size_t unanswered_calls_ = 0;
   int failed_checks_ = 0;  // since machine 0 last proved the secret
   bool reached_ = false;
+  bool was_greeted_in_this_call_ = false;
   bool was_seated_in_this_call_ = false;
   std::string trouble_ = "no answer";
   std::optional<std::string> put_off_with_;  // the last refusal that said to call again

@@ -49,7 +49,15 @@ class JoinHost {
     std::string line;
     Time ends_join_at;
   };
+  struct CheckIn {
+    NodeId node = 0;
+    Time last_heard;
+    Door::Caller caller = 0;
+  };
 
+  void open_port_for_links();
+  void on_check_in(Door::Caller caller, const Message& message);
+  void look_for_silent_guests(Machine& machine, Time now);
   [[noreturn]] void fail_join(const std::string& line);
   void on_application(Door::Caller caller, const Application& application);
   void on_latecomer(Door::Caller caller);
@@ -57,7 +65,6 @@ class JoinHost {
   void on_roll_call_answered(Door::Caller caller);
   Time next_roll_call_due() const;
   void unseat_the_silent();
-  void refuse_those_whose_job_has_begun();
   void unseat(NodeId node);
   void on_status_request(Door::Caller caller, const Message& request);
   std::vector<NodeId> missing_machines() const;
@@ -80,11 +87,17 @@ class JoinHost {
   std::map<NodeId, RollCall> roll_calls_;
   std::map<NodeId, Disagreement> disagreements_;
   std::optional<NodeId> claimed_twice_;
-  std::optional<Message> outcome_;  // the answer, once there is one
+  std::optional<Message> outcome_;            // the answer, once there is one
+  std::map<std::string, CheckIn> check_ins_;  // by attempt; see check_in.h
+  Time next_look_{};
+  std::optional<Message> news_of_failure_;
   StatusHandler on_status_;
   WholenessCheck ask_whether_whole_;
   Door door_;
 };
+
+// A line for the user, if the two were not started for the same job.
+std::optional<std::string> disagreement(const Application& ours, const Application& theirs);
 
 // "machine 3", or "machines 1-4, 7 and 12 more"
 std::string name_machines(const std::vector<NodeId>& sorted);

@@ -22,8 +22,7 @@ std::uint64_t origin_of(const os::SocketAddress& address) {
   if (address.any.sa_family == AF_INET) return address.v4.sin_addr.s_addr;
   if (address.any.sa_family != AF_INET6) return 0;
   const in6_addr& host = address.v6.sin6_addr;
-  return IN6_IS_ADDR_V4MAPPED(&host) ? host.s6_addr32[3]
-                                     : std::uint64_t{host.s6_addr32[0]} << 32 | host.s6_addr32[1];
+  return std::uint64_t{host.s6_addr32[0]} << 32 | host.s6_addr32[1];
 }
 
 }  // namespace
@@ -73,7 +72,7 @@ void Door::accept_callers() {
     }
     const std::size_t room = std::min(most_strangers_, still_expected_ + room_for_strangers_);
     while (strangers_.size() >= room) drop_a_stranger();
-    admit(std::move(socket), address);
+    admit(std::move(socket), unmapped(address));
   }
 }
 

@@ -31,6 +31,12 @@ std::string_view bytes_of(const auto& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
+// Damage to a length would have us wait for bytes that never come, so it is followed by its
+// complement. The first frame's is not, since every version must be able to read that one.
+std::string header_of(std::uint64_t frame_number, Length length) {
+  return std::string(bytes_of(length)).append(frame_number == 0 ? "" : bytes_of(~length));
+}
+
 // Follows the library's parser through a message, and stops it at what no message of ours has. The
 // parser recurses, so deep nesting would overflow the stack. And the library would cast a
 // floating-point number to an integer field without checking its range.
@@ -194,13 +200,18 @@ bool SecureConnection::take_frame() {
     closure_ = Closure{role_ == Role::kCaller && length == kWrongKey, "a frame was refused"};
     return false;
   }
-  const std::size_t frame_bytes = sizeof length + length + kTagBytes;
+  const std::string header = header_of(frames_received_, length);
+  if (incoming_.size() >= header.size() && !incoming_.starts_with(header)) {
+    closure_ = Closure{.reason = "a frame's length was damaged"};
+    return false;
+  }
+  const std::size_t frame_bytes = header.size() + length + kTagBytes;
   if (incoming_.size() < frame_bytes) return false;
 
-  const std::string_view body = std::string_view(incoming_).substr(sizeof length, length);
+  const std::string_view body = std::string_view(incoming_).substr(header.size(), length);
   const Role author = role_ == Role::kCaller ? Role::kAnswerer : Role::kCaller;
   const FrameCipher cipher(*session_key_, author, frames_received_);
-  if (!cipher.open(std::span(incoming_).subspan(sizeof length, length + kTagBytes))) {
+  if (!cipher.open(std::span(incoming_).subspan(header.size(), length + kTagBytes))) {
     if (from_stranger) outgoing_ += bytes_of(kWrongKey);
     closure_ = Closure{from_stranger, "a frame failed its check"};
     return false;
@@ -220,7 +231,7 @@ bool SecureConnection::take_frame() {
 
 void SecureConnection::seal_queued() {
   for (std::string& body : std::exchange(unsealed_, {})) {
-    outgoing_.append(bytes_of(static_cast<Length>(body.size())));
+    outgoing_.append(header_of(frames_sent_, static_cast<Length>(body.size())));
     FrameCipher(*session_key_, role_, frames_sent_++).seal(body);
     outgoing_.append(body);
   }

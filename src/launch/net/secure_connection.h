@@ -49,6 +49,7 @@ class SecureConnection {
                    Handlers handlers);
   ~SecureConnection();
 
+  int socket() const { return socket_.get(); }
   // True once the other end has answered in our protocol. That does not yet prove its key.
   bool was_greeted() const { return session_key_.has_value(); }
 

@@ -4,12 +4,13 @@
 #include <netdb.h>
 #include <netinet/tcp.h>
 
+#include <sys/stat.h>
 #include <cstring>
 #include <fstream>
 #include <memory>
 
-#include "launch/run_options.h"
 #include "os/host_name.h"
+#include "os/local_socket.h"
 
 namespace sluice::launch {
 namespace {
@@ -28,6 +29,17 @@ os::FileDescriptor open_socket(const os::SocketAddress& address) {
   return fd;
 }
 
+// Returns what getaddrinfo() does.
+int look_up(const std::string& host, int flags, std::vector<os::SocketAddress>& found) {
+  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_STREAM};
+  addrinfo* list = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &list)) return error;
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(list, freeaddrinfo);
+  for (const addrinfo* each = list; each != nullptr; each = each->ai_next)
+    std::memcpy(&found.emplace_back().v6, each->ai_addr, each->ai_addrlen);
+  return 0;
+}
+
 }  // namespace
 
 std::string boot_id() {
@@ -36,32 +48,43 @@ std::string boot_id() {
   return id.empty() ? os::host_name() : id;
 }
 
+std::string own_network() {
+  struct stat name_space {};
+  stat("/proc/self/ns/net", &name_space);
+  return fmt::format("{}-{}", boot_id(), name_space.st_ino);
+}
+
 os::SocketAddress loopback_address() {
   os::SocketAddress address;
   address.v4 = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   return address;
 }
 
-os::SocketAddress resolve(const std::string& host, std::uint16_t port) {
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* list = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &list)) {
-    throw LaunchError(fmt::format("cannot find the host {}: {}; check the name in --join", host,
-                                  gai_strerror(error)));
+std::vector<os::SocketAddress> addresses_of(const std::string& host, std::uint16_t port) {
+  std::vector<os::SocketAddress> found;
+  if (const int error = look_up(host, 0, found)) {
+    throw UnknownHost(fmt::format("cannot find the host {}: {}", host, gai_strerror(error)));
   }
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(list, freeaddrinfo);
-  const addrinfo* chosen = list;
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = list;
-  os::SocketAddress address;
-  std::memcpy(&address.v6, chosen->ai_addr, chosen->ai_addrlen);
-  return with_port(address, port);
+  for (os::SocketAddress& each : found) each.set_port(port);
+  std::stable_partition(found.begin(), found.end(), [](const os::SocketAddress& each) {
+    return each.any.sa_family == AF_INET;
+  });
+  return found;
 }
 
-os::SocketAddress any_interface(const os::SocketAddress& family_and_port) {
+os::SocketAddress resolve(const std::string& host, std::uint16_t port) {
+  return addresses_of(host, port).front();
+}
+
+std::optional<os::SocketAddress> address_in_numbers(const std::string& host) {
+  std::vector<os::SocketAddress> found;
+  return look_up(host, AI_NUMERICHOST, found) == 0 ? std::optional(found.front()) : std::nullopt;
+}
+
+os::SocketAddress any_interface(sa_family_t family) {
   os::SocketAddress address;
-  address.any.sa_family = family_and_port.any.sa_family;
-  return with_port(address, port_of(family_and_port));
+  address.any.sa_family = family;
+  return address;
 }
 
 os::SocketAddress with_port(os::SocketAddress address, std::uint16_t port) {
@@ -79,6 +102,14 @@ std::string host_of(const os::SocketAddress& address) {
   return text;
 }
 
+os::SocketAddress unmapped(const os::SocketAddress& address) {
+  if (address.any.sa_family != AF_INET6 || !IN6_IS_ADDR_V4MAPPED(&address.v6.sin6_addr))
+    return address;
+  os::SocketAddress plain;
+  plain.v4 = {AF_INET, address.v6.sin6_port, {address.v6.sin6_addr.s6_addr32[3]}};
+  return plain;
+}
+
 bool is_loopback(const os::SocketAddress& address) {
   if (address.any.sa_family == AF_INET6) return IN6_IS_ADDR_LOOPBACK(&address.v6.sin6_addr);
   return ntohl(address.v4.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
@@ -93,9 +124,20 @@ void probe_when_silent(const os::FileDescriptor& socket, int probes) {
 
 os::FileDescriptor listen_on(const os::SocketAddress& address) {
   os::FileDescriptor fd = open_socket(address);
+  if (address.any.sa_family == AF_INET6) set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   os::checked(bind(fd.get(), &address.any, address.length()), "binding a socket");
   os::checked(listen(fd.get(), SOMAXCONN), "listening");
   return fd;
+}
+
+os::FileDescriptor listen_from(const os::SocketAddress& address, std::uint16_t port) {
+  for (;; ++port) {
+    try {
+      return listen_on(with_port(address, port));
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::address_in_use || port == 0 || port == UINT16_MAX) throw;
+    }
+  }
 }
 
 os::FileDescriptor start_connecting(const os::SocketAddress& address) {
@@ -118,6 +160,21 @@ os::SocketAddress local_address(int socket) {
   socklen_t length = sizeof address;
   os::checked(getsockname(socket, &address.any, &length), "getsockname");
   return address;
+}
+
+os::FileDescriptor listen_on_name(const std::string& name) {
+  const os::AbstractAddress address(name);
+  os::FileDescriptor fd(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!fd || bind(fd.get(), address.any(), address.length) < 0 || listen(fd.get(), SOMAXCONN) < 0)
+    return {};
+  return fd;
+}
+
+os::FileDescriptor connect_to_name(const std::string& name) {
+  const os::AbstractAddress address(name);
+  os::FileDescriptor fd(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!fd || connect(fd.get(), address.any(), address.length) < 0) return {};
+  return fd;
 }
 
 }  // namespace sluice::launch

@@ -15,8 +15,8 @@ class AgentService : public NodeService {
   void on_rank_exited(RankId rank, int wait_status) override {
     agent_.on_rank_exited(rank, wait_status);
   }
-  void fail(const std::string& what, int exit_code) override {
-    agent_.machine().fail(what, exit_code, os::now());
+  void declare_failure(const std::string& what, int exit_code, Blame blame) override {
+    agent_.machine().fail(what, exit_code, os::now(), blame);
   }
   void turn(Time deadline) override { agent_.turn(deadline); }
 
@@ -30,7 +30,7 @@ class AgentService : public NodeService {
   }
   void expect_lost_filters() override { agent_.expect_lost_filters(); }
   bool has_lost_a_filter() override { return agent_.has_lost_a_filter(); }
-  std::vector<ino_t> unread_pipes() override { return agent_.unread_pipes(); }
+  bool has_entered_init(RankId rank) override { return agent_.has_entered_init(rank); }
   const std::optional<JobFailure>& failure() override { return agent_.machine().failure(); }
   bool claim_announcement() override { return agent_.claim_announcement(); }
   std::optional<int> exit_code() override { return agent_.machine().exit_code(); }

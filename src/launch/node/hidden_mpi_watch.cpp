@@ -49,7 +49,7 @@ std::string cause_for(RankId rank, const std::string& program) {
 
 HiddenMpiWatch::HiddenMpiWatch(const RunOptions& options, const std::vector<Program>& programs)
     : own_libraries_(real_path_of(own_library_directory()) + "/"),
-      share_of_time_(kShareOfTime * (options.local_nodes ? options.job.shape.nodes : 1)),
+      share_of_time_(kShareOfTime * (options.has_local_nodes() ? options.job.shape.nodes : 1)),
       next_look_(options.job.shape.ranks > 1 ? os::now() + kUsualInterval : kNever) {
   for (const Program& program : programs) {
     std::size_t bytes = kLeastAddedBytes;

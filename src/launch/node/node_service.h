@@ -23,13 +23,16 @@ class NodeService {
   virtual RankInheritance prepare(RankId rank) = 0;
   virtual void on_rank_started(RankId rank, pid_t child) = 0;
   virtual void on_rank_exited(RankId rank, int wait_status) = 0;
-  virtual void fail(const std::string& what, int exit_code) = 0;
+  void fail(const std::string& what, int exit_code, Blame blame = {}) {
+    if (!failure()) declare_failure(what, exit_code, blame);
+  }
 
   // Runs the event loop once, waiting at most until the deadline.
   virtual void turn(Time deadline) = 0;
 
   // True once the ranks are known to have come to MPI_Init's barrier, or to have exited.
   virtual bool has_started() = 0;
+  virtual bool has_entered_init(RankId /*rank*/) { return false; }
   // Tells all machines of a SIGTERM, once the job has started; and whether any machine has done so.
   virtual void begin_termination() = 0;
   virtual bool is_terminating() = 0;
@@ -42,8 +45,7 @@ class NodeService {
   // A signal may have killed the filters of the ranks' output; and a program has found that it did.
   virtual void expect_lost_filters() {}
   virtual bool has_lost_a_filter() { return false; }
-  // After such a signal: the pipes of their output at which programs found no reader as they left.
-  virtual std::vector<ino_t> unread_pipes() { return {}; }
+
   virtual const std::optional<JobFailure>& failure() = 0;
   // False if the user has been told of the failure already.
   virtual bool claim_announcement() { return true; }
@@ -51,6 +53,9 @@ class NodeService {
   virtual std::optional<int> exit_code() = 0;
   // Null unless the ranks run on Sluice.
   virtual Machine* machine() { return nullptr; }
+
+ private:
+  virtual void declare_failure(const std::string& what, int exit_code, Blame blame) = 0;
 };
 
 std::unique_ptr<NodeService> make_agent_service(AgentSetup setup, os::EventLoop& loop);

@@ -3,16 +3,17 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <termios.h>
 #include <csignal>
 #include <cstring>
 
 #include "base/quantity.h"
 #include "launch/binding/binding.h"
-#include "launch/process/filters.h"
 #include "os/ancestors.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/process_state.h"
+#include "os/scheduling.h"
 #include "protocol/common/liveness.h"
 #include "shm/segment.h"
 
@@ -31,6 +32,12 @@ std::unique_ptr<NodeService> make_service(const RunOptions& options, AgentSetup 
   setup.rank_cpus.assign(rank_cpus.begin(), rank_cpus.end());
   return options.library == Library::kSystem ? make_pmi_service(options, std::move(setup), loop)
                                              : make_agent_service(std::move(setup), loop);
+}
+
+// Where ranks outnumber the cores, sessions cost 6 to 12%. A lease needs them, to find the ranks.
+bool gives_sessions(const RunOptions& options, const AgentSetup& setup) {
+  return options.restarts > 0 ||
+         options.job.shape.ranks_on(setup.self) * setup.nodes_on_host <= os::usable_cores();
 }
 
 const Program& program_of(const Launch& launch, RankId rank) {
@@ -52,13 +59,13 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
       loop_(loop),
       self_(setup.self),
       host_names_(setup.host_names),
-      final_report_(launch.options, self_),
       on_failure_(std::move(on_failure)),
       began_(os::now()),
+      gives_sessions_(gives_sessions(launch.options, setup)),
       rank_cpus_(bind_ranks(launch.options, launch.programs, setup)),
       service_(make_service(launch.options, std::move(setup), rank_cpus_, loop)),
       signals_(loop, {[this](int signal) { on_interrupt(signal); },
-                      [this](pid_t child, int status) { on_child_exited(child, status); },
+                      [this](const EndedChild& child) { on_child_exited(child); },
                       [this](pid_t child, bool stopped) {
                         on_child_stopped_or_continued(child, stopped);
                       },
@@ -69,20 +76,22 @@ NodeSupervisor::NodeSupervisor(const Launch& launch, AgentSetup setup, os::Event
       exec_errors_(end_rank_ - first_rank_),
       wrappers_(launch.options.job.silence_limit),
       hidden_mpi_(launch.options, launch.programs),
-      filters_(launch.options) {
+      time_limit_at_(launch.options.time_limit
+                         ? began_ + *launch.options.time_limit - launch.options.elapsed
+                         : kNever) {
+  launch.sessions.take_charge_of(first_rank_, end_rank_);
   if (Machine* machine = service_->machine()) {
     status_service_.emplace(launch.options, std::bind_front(&Console::say, &launch.console),
                             *machine, loop);
   }
 }
 
-Ending NodeSupervisor::run() {
+Outcome NodeSupervisor::run() {
   do {
     const Time next_start = start_ranks();
-    const Time next_look =
-        std::min({look_below_wrappers(), look_for_hidden_mpi(), watch_filters()});
+    const Time next_look = std::min(look_below_wrappers(), look_for_hidden_mpi());
     service_->turn(std::min({next_start, next_look, check_stopped_at_, user_signals_.deadline(),
-                             countdown_.deadline()}));
+                             time_limit_at_, countdown_.deadline()}));
     if (check_stopped_at_ != kNever && os::now() >= check_stopped_at_) {
       check_stopped_ranks();
       service_->turn(kAtOnce);
@@ -90,14 +99,11 @@ Ending NodeSupervisor::run() {
     if (status_service_) status_service_->turn();
     if (trap_ && service_->has_started()) on_started();
     if (user_signals_.is_due()) user_signals_.deliver(recipients());
+    if (time_limit_at_ != kNever) keep_time_limit();
     if (service_->is_terminating()) begin_termination();
     notice_failure();
   } while (!is_over());
   return conclude();
-}
-
-void NodeSupervisor::fail(const std::string& what, int exit_code) {
-  if (!service_->failure()) service_->fail(what, exit_code);
 }
 
 // Returns when to call it again.
@@ -120,7 +126,10 @@ void NodeSupervisor::fail_to_start(RankId rank, std::string_view why) {
 
 RankStreams NodeSupervisor::open_streams() {
   const auto open = [this] {
-    return RankStreams{.has_input = next_rank_ == 0, .output = Pipe(), .error = Pipe()};
+    return RankStreams{.has_input = next_rank_ == 0,
+                       .label = launch_.options.label ? std::optional(next_rank_) : std::nullopt,
+                       .output = Pipe(),
+                       .error = Pipe()};
   };
   try {
     return open();
@@ -133,43 +142,62 @@ RankStreams NodeSupervisor::open_streams() {
 bool NodeSupervisor::start_next_rank() {
   const RankStreams streams = open_streams();
   if (!launch_.console.adopt(streams)) return false;
-  filters_.note_own_pipes(streams);
   RankInheritance inheritance = service_->prepare(next_rank_);
   if (!rank_cpus_.empty()) inheritance.cpus = rank_cpus_[next_rank_ - first_rank_];
   if (!rank_cpus_.empty() && !launch_.options.bind_to) {
     inheritance.environment.push_back(
         fmt::format("{}={}", shm::kLooseBindingVariable, inheritance.cpus.list()));
   }
+  if (launch_.options.report_bindings) {
+    launch_.console.say(fmt::format(
+        "rank {} on {} is {}", next_rank_, host_names_.at(self_),
+        rank_cpus_.empty() ? "not bound" : "bound to processors " + inheritance.cpus.list()));
+  }
+  inheritance.environment.push_back(fmt::format("SLUICE_ATTEMPT={}", launch_.options.attempt));
   std::ranges::move(place_variables(launch_.options.job.shape, next_rank_),
                     std::back_inserter(inheritance.environment));
   if (trap_) std::ranges::move(trap_->environment(), std::back_inserter(inheritance.environment));
+  // Only from within our session does it read a terminal under the shell's job control.
+  inheritance.shares_our_session =
+      !gives_sessions_ || (streams.has_input && tcgetsid(STDIN_FILENO) >= 0);
   const pid_t child = spawn_rank(program_of(launch_, next_rank_), streams, inheritance,
                                  exec_errors_[next_rank_ - first_rank_]);
+  if (!inheritance.shares_our_session) launch_.sessions.add(next_rank_, child);
   service_->on_rank_started(next_rank_, child);
   running_[child] = next_rank_++;
   return true;
 }
 
-void NodeSupervisor::on_child_exited(pid_t child, int wait_status) {
-  if (const auto rank = running_.extract(child)) {
+void NodeSupervisor::on_child_exited(const EndedChild& child) {
+  const int wait_status = child.wait_status;
+  launch_.sessions.forget_if_empty(child.group);
+  if (const auto rank = running_.extract(child.pid)) {
     stopped_.erase(rank.mapped());
     if (const int error = exec_errors_[rank.mapped() - first_rank_]) {
       fail_to_start(rank.mapped(), fmt::format("{}: {}", program_of(launch_, rank.mapped()).path,
                                                std::strerror(error)));
     }
-    if (wait_status == 0 && !service_->has_started()) {
-      if (const auto cause = hidden_mpi_.blame(rank.mapped())) fail(*cause, kExitFailure);
-    }
+    if (wait_status == 0 && !service_->has_started()) judge_exit_without_mpi(rank.mapped());
     if (outlive_wrapper(rank.mapped(), wait_status)) return;
     if (is_terminating_ && WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGTERM) {
       fail_as_interrupted(SIGTERM);
     }
     service_->on_rank_exited(rank.mapped(), wait_status);
-  } else if (child == launch_.console.forwarder()) {
+  } else if (child.pid == launch_.console.forwarder()) {
     fail(forwarder_death_cause(wait_status), kExitFailure);
-  } else {
-    filters_.on_child_exited(child, wait_status);
+  } else if (child.pid != launch_.sessions.sweeper()) {
+    leftovers_.on_exited(child);
   }
+}
+
+// Its program may have run alone on another MPI library, which we cannot always see.
+void NodeSupervisor::judge_exit_without_mpi(RankId rank) {
+  if (const auto cause = hidden_mpi_.blame(rank)) return fail(*cause, kExitFailure);
+  if (launch_.options.no_mpi || launch_.options.job.shape.ranks == 1) return;
+  if (service_->has_entered_init(rank)) return;  // the service has a better cause
+  fail(fmt::format("rank {} exited without calling MPI_Init; give --no-mpi if it is not meant to",
+                   rank),
+       kExitFailure);
 }
 
 // Before MPI_Init and after MPI_Finalize a rank has no heartbeat, so only its parent can tell.
@@ -208,7 +236,7 @@ Time NodeSupervisor::look_below_wrappers() {
 void NodeSupervisor::fail_as_stopped(RankId rank) {
   fail(fmt::format("rank {} has been stopped for more than {}", rank,
                    launch_.options.job.silence_limit.text()),
-       kExitFailure);
+       kExitFailure, Blame::on_rank());
 }
 
 // Returns when to call it again. It goes on after a failure, of which such a program never hears.
@@ -220,23 +248,6 @@ Time NodeSupervisor::look_for_hidden_mpi() {
   return kAtOnce;
 }
 
-// Returns when to call it again.
-Time NodeSupervisor::watch_filters() {
-  if (failed_) return kNever;
-  const bool are_in_mpi = service_->watches_heartbeats();
-  const Time due = filters_.deadline(are_in_mpi);
-  if (due != kNever && os::now() >= due) look_at_filters(are_in_mpi);
-  return filters_.deadline(are_in_mpi);
-}
-
-void NodeSupervisor::look_at_filters(bool are_in_mpi) {
-  std::vector<FilterWatch::Rank> ranks;
-  ranks.reserve(running_.size());
-  for (const auto& [child, rank] : running_)
-    ranks.push_back({child, process_to_signal(child, rank)});
-  filters_.look(ranks, are_in_mpi);
-}
-
 // Nothing here has got past MPI_Init, so a grace would only keep the user waiting.
 void NodeSupervisor::on_other_mpi(const std::string& cause) {
   fail(cause, kExitFailure);
@@ -244,11 +255,13 @@ void NodeSupervisor::on_other_mpi(const std::string& cause) {
 }
 
 void NodeSupervisor::on_interrupt(int signal) {
+  // The kernel hangs up on stopped processes whose keeper has died. That is a loss, not the user.
+  if (signal == SIGHUP && launch_.options.has_keepers() && getppid() != parent_) return;
   descendants_.stop_sparing_core_dumps();
   if (interrupted_by_ != 0) {
-    // A local agent may get one signal twice, from its sender and from the launcher. So there it is
-    // the launcher that counts them.
-    if (launch_.options.local_nodes) return;
+    // Below a front we may get one signal twice, from its sender and from our keeper. So there it
+    // is the front that counts them.
+    if (launch_.options.has_keepers()) return;
     fail_as_interrupted(interrupted_by_);
     countdown_.kill_within({});
     return;
@@ -260,6 +273,19 @@ void NodeSupervisor::on_interrupt(int signal) {
   fail_as_interrupted(signal);
   pass_on(signal);
   countdown_.kill_within(kInterruptGrace);
+}
+
+// Another machine's clock may have got there a moment sooner.
+void NodeSupervisor::keep_time_limit() {
+  if (os::now() + (service_->is_terminating() ? 1s : 0s) < time_limit_at_) return;
+  time_limit_at_ = kNever;
+  if (interrupted_by_ != 0) return;
+  is_out_of_time_ = true;
+  on_interrupt(SIGTERM);
+}
+
+std::string NodeSupervisor::time_limit_cause() const {
+  return "the job has reached its --time-limit of " + format_duration(*launch_.options.time_limit);
 }
 
 // A scheduler sends SIGTERM ahead of its time limit so that the program can write a checkpoint,
@@ -278,11 +304,14 @@ void NodeSupervisor::begin_termination() {
     fail_as_interrupted(SIGTERM);
   }
   pass_on_sigterm();
+  grace_ends_at_ = os::now() + launch_.options.grace;
   countdown_.kill_within(launch_.options.grace);
 }
 
 void NodeSupervisor::fail_as_interrupted(int signal) {
-  fail(interruption_cause(signal), os::exit_code_for_signal(signal));
+  if (is_out_of_time_) return fail(time_limit_cause(), kExitTimeLimit);
+  fail(interruption_cause(signal), os::exit_code_for_signal(signal),
+       {.kind = signal == SIGTERM ? Blame::Kind::kSigterm : Blame::Kind::kJob});
 }
 
 // A wrapper script would die of the signal, and its program would never see it.
@@ -296,14 +325,11 @@ void NodeSupervisor::on_started() {
   for (const auto& [child, rank] : running_) {
     if (service_->wrapped_program(rank) != 0) wrapped_.insert(rank);
   }
-  look_at_filters(false);  // the last look for new ones until MPI_Finalize
   user_signals_.on_job_started();
 }
 
 void NodeSupervisor::note_signal(int signal) {
-  latest_signal_ = signal;
-  filters_.on_signal(signal);
-  filters_.add_suspects(awaited_);
+  jobs_signals_.insert(latest_signal_ = signal);
   service_->expect_lost_filters();
 }
 
@@ -322,8 +348,14 @@ std::vector<UserSignals::Recipient> NodeSupervisor::recipients() {
   return all;
 }
 
+// To every process of each rank, as a terminal would.
 void NodeSupervisor::pass_on(int signal) {
-  for (const auto& [child, rank] : running_) kill(process_to_signal(child, rank), signal);
+  for (const auto& [child, rank] : running_) {
+    const pid_t program = process_to_signal(child, rank);
+    if (!launch_.sessions.has(program)) kill(program, signal);
+  }
+  launch_.sessions.forget_the_empty();
+  launch_.sessions.signal_all(signal);
 }
 
 // Each rank is sent it once at most. If we have only heard of it from another machine, ranks that
@@ -372,105 +404,81 @@ bool NodeSupervisor::is_over() {
   return false;
 }
 
-// Whoever has sent a signal will not wait, and the launcher of local nodes ends them all together.
+// Whoever has sent a signal will not wait, and a front tells all machines itself.
 bool NodeSupervisor::must_stay_for_neighbours() {
-  if (interrupted_by_ != 0 || is_terminating_ || launch_.options.local_nodes) return false;
+  if (interrupted_by_ != 0 || is_terminating_ || launch_.options.has_front()) return false;
   const Machine* machine = service_->machine();
   return machine && machine->owes_news();
 }
 
-Ending NodeSupervisor::conclude() {
-  const std::optional<JobFailure>& failure = service_->failure();
-  Ending ending{.exit_code = shell_exit_code(
-                    failure ? failure->exit_code : service_->exit_code().value_or(kExitFailure)),
-                .interrupted = interrupted_by_ != 0 && failed_};
-  tell_of_losses(ending);
-  Report report{.job = launch_.options.job,
-                .host_names = host_names_,
-                .elapsed = os::now() - began_,
-                .exit_code = ending.exit_code,
-                .failure = failure};
+Outcome NodeSupervisor::conclude() {
+  elapsed_ = os::now() - began_;
+  is_user_waiting_ = interrupted_by_ != 0 && failed_;
+  if (!is_user_waiting_) linger();
+  launch_.sessions.forget_the_empty();
+  if (service_->failure()) return Outcome::of(*service_->failure());
+  Outcome outcome{.exit_code = service_->exit_code().value_or(kExitFailure)};
+  outcome.merge(find_loss().value_or(Outcome{}));
+  return outcome;
+}
+
+Report NodeSupervisor::report(const Outcome& outcome) const {
+  Report report = report_on(launch_.options, outcome, elapsed_);
+  report.host_names = host_names_;
   if (status_service_ && self_ == 0) report.measurements = status_service_->measurements();
-  loop_.drop_strangers();                        // the report needs a descriptor
-  awaited_ = unfinished_children(descendants_);  // they may die during the report
-  final_report_.write_at_the_end(report, ending, launch_.console);
-  let_filters_finish(ending);
-  notice_late_losses(ending);
-  tell_of_unfinished_program(ending);
-  tell_of_losses(ending);
-  return ending;
+  return report;
 }
 
-void NodeSupervisor::tell_of_unfinished_program(Ending& ending) {
-  if (ending.exit_code != 0) return;
-  const std::optional<JobFailure> failure = service_->find_unfinished_program();
-  if (!failure) return;
-  ending.exit_code = shell_exit_code(failure->exit_code);
-  ending.cause = failure->cause;
-  launch_.console.say(ending.cause);
-}
-
-// A signal is left pending, since it must still end the wait for the output or the report.
-void NodeSupervisor::notice_late_losses(const Ending& ending) {
-  sigset_t pending;
-  sigpending(&pending);
-  for (const int signal : {SIGUSR1, SIGUSR2, SIGTERM}) {
-    if (sigismember(&pending, signal) == 1) note_signal(signal);
-  }
-  // An interrupt comes too late to fail the ranks, but not too late to kill their filters.
-  if (ending.interrupted) filters_.on_interrupt(awaited_);
-  filters_.collect_the_ended();
-}
-
-// Whatever a wrapper was to do after its program has not been done, and what a filter held is gone.
-void NodeSupervisor::tell_of_losses(Ending& ending) {
-  if (ending.exit_code != 0) return;
-  for (const ino_t pipe : service_->unread_pipes()) filters_.on_unread_pipe_at_exit(pipe);
-  const bool is_latest_to_blame = has_lost_a_wrapper_ || service_->has_lost_a_filter();
-  if (const int signal = is_latest_to_blame ? latest_signal_ : filters_.deadly_signal()) {
-    ending.exit_code = os::exit_code_for_signal(signal);
-    ending.cause =
-        fmt::format("the ranks have finished, but {} had killed {}", os::signal_name(signal),
-                    has_lost_a_wrapper_ ? "a wrapper" : "a filter of their output");
-  } else if (filters_.failure()) {
-    ending.exit_code = kExitFailure;
-    ending.cause =
-        fmt::format("the ranks have finished, but their output may be lost, because its filter {}",
-                    *filters_.failure());
-  } else {
-    return;
-  }
-  launch_.console.say(ending.cause);
-}
-
-// After a failure or an interrupt they get only a moment, to pass on the ranks' last words.
-void NodeSupervisor::let_filters_finish(Ending& ending) {
-  if (ending.interrupted && failed_) return;
-  const auto wait_until = [this](Time deadline) {
-    return wait_for_filters(descendants_, launch_.console,
-                            std::max(launch_.options.grace, kLeastFilterPatience), deadline,
-                            awaited_);
+// After a failure, what the ranks have left gets only a moment, to pass on their last words.
+void NodeSupervisor::linger() {
+  const Time limit = os::now() + (failed_ ? kFarewellLimit / 2 : launch_.options.linger);
+  const auto wait = [&] {
+    return leftovers_.wait(descendants_, launch_.console,
+                           failed_ ? limit : std::min({limit, grace_ends_at_, time_limit_at_}));
   };
-  const bool is_hurried = failed_ || ending.interrupted;
-  FilterWait wait = wait_until(is_hurried ? os::now() + kFarewellLimit / 2 : countdown_.deadline());
-  if (wait.interrupted_by == SIGTERM && interrupted_by_ == 0 && !is_hurried) {
-    note_signal(SIGTERM);
-    countdown_.kill_within(launch_.options.grace);  // as the ranks would have had
-    wait = wait_until(countdown_.deadline());
+  int interrupt = wait();
+  if (interrupt == SIGTERM && interrupted_by_ == 0) {
+    jobs_signals_.insert(SIGTERM);
+    grace_ends_at_ = std::min(grace_ends_at_, os::now() + launch_.options.grace);
+    interrupt = wait();
     // It must end the wait for a stalled reader too, unless the job was terminating anyway.
     if (has_had_only_a_sigterm() && !is_terminating_) put_back_the_sigterm();
   }
-  if (wait.interrupted_by != 0) {
-    ending.interrupted = true;
-    descendants_.stop_sparing_core_dumps();
+  if (interrupt == 0) return;
+  jobs_signals_.insert(interrupt);
+  is_user_waiting_ = true;
+  descendants_.stop_sparing_core_dumps();
+}
+
+// For a job whose ranks have all finished.
+std::optional<Outcome> NodeSupervisor::find_loss() {
+  if (const auto failure = service_->find_unfinished_program())
+    return Outcome::spoilt(failure->cause, failure->exit_code);
+  if (is_out_of_time_) return Outcome::spoilt(time_limit_cause(), kExitTimeLimit);
+  if (latest_signal_ != 0 && (has_lost_a_wrapper_ || service_->has_lost_a_filter())) {
+    return Outcome{
+        .kind = Outcome::Kind::kSpoilt,
+        .exit_code = os::exit_code_for_signal(latest_signal_),
+        .cause = fmt::format("the ranks have finished, but {} had killed {}",
+                             os::signal_name(latest_signal_),
+                             has_lost_a_wrapper_ ? "a wrapper" : "a filter of their output")};
   }
-  if (!wait.unfinished || failed_) return;
-  ending.cause = fmt::format(
-      "{} outlived its rank and has been killed, so output may be lost; have the rank end it or "
-      "wait for it",
-      *wait.unfinished);
-  launch_.console.say(ending.cause);
-  if (ending.exit_code == 0) ending.exit_code = kExitFailure;
+  // A signal that is still pending must stay so, to end the wait for the output or the report.
+  sigset_t pending;
+  sigpending(&pending);
+  for (const int signal : {SIGUSR1, SIGUSR2, SIGTERM}) {
+    if (sigismember(&pending, signal) == 1) jobs_signals_.insert(signal);
+  }
+  return leftovers_.failure(descendants_, jobs_signals_);
+}
+
+void NodeSupervisor::kill_what_is_left() {
+  descendants_.kill_all();
+  launch_.sessions.forget_the_empty();
+}
+
+void NodeSupervisor::tell_watchers(int exit_code) {
+  if (status_service_) status_service_->watchers().tell_end(exit_code);
 }
 
 }  // namespace sluice::launch

@@ -1,19 +1,22 @@
 // Runs one machine of a job: starts its ranks, keeps their service turning, and ends them.
 #pragma once
 
+#include <unistd.h>
+
 #include <functional>
 #include <map>
 #include <unordered_map>
 
 #include "launch/ending.h"
-#include "launch/node/filter_watch.h"
 #include "launch/node/hidden_mpi_watch.h"
+#include "launch/node/leftovers.h"
 #include "launch/node/node_service.h"
 #include "launch/node/other_mpi_trap.h"
 #include "launch/node/user_signals.h"
 #include "launch/node/wrapper_watch.h"
 #include "launch/output/console.h"
 #include "launch/process/descendants.h"
+#include "launch/process/rank_sessions.h"
 #include "launch/process/signals.h"
 #include "launch/status/status_service.h"
 
@@ -24,6 +27,7 @@ struct Launch {
   const RunOptions& options;
   const std::vector<Program>& programs;
   Console& console;
+  RankSessions& sessions;
 };
 
 // The main loop of a machine whose ranks `sluice run` starts, and the parent of those ranks.
@@ -44,16 +48,23 @@ class NodeSupervisor {
   NodeSupervisor(const Launch& launch, AgentSetup setup, os::EventLoop& loop,
                  FailureHandler on_failure);
 
-  // Returns when no process of this machine is left, which a core dump can delay for long.
-  ~NodeSupervisor() { descendants_.kill_all(); }
-
-  // Returns when the job is over for this machine, and machine 0 has written the report.
-  Ending run();
+  // Returns when the job is over for this machine.
+  Outcome run();
+  Report report(const Outcome& outcome) const;
+  bool is_user_waiting() const { return is_user_waiting_; }
+  // Call it next. Returns when no process of this machine is left, which a core dump can delay.
+  void kill_what_is_left();
+  // Ends every `sluice status --watch`.
+  void tell_watchers(int exit_code);
   // Whether a signal to end the job came before our ranks' end.
   bool were_ranks_interrupted() const { return interrupted_by_ != 0 || is_terminating_; }
 
   // Fails the job, unless it has failed already. Handlers on the loop may call this.
-  void fail(const std::string& what, int exit_code);
+  void fail(const std::string& what, int exit_code, Blame blame = {}) {
+    service_->fail(what, exit_code, blame);
+  }
+  void kill_ranks_within(Duration time) { countdown_.kill_within(time); }
+
   // There is none unless the ranks run on Sluice.
   std::optional<StatusService>& status_service() { return status_service_; }
 
@@ -62,16 +73,17 @@ class NodeSupervisor {
   RankStreams open_streams();
   bool start_next_rank();
   void fail_to_start(RankId rank, std::string_view why);
-  void on_child_exited(pid_t child, int wait_status);
+  void on_child_exited(const EndedChild& child);
+  void judge_exit_without_mpi(RankId rank);
   void on_child_stopped_or_continued(pid_t child, bool is_stopped);
   void check_stopped_ranks();
   Time look_below_wrappers();
   void fail_as_stopped(RankId rank);
   Time look_for_hidden_mpi();
-  Time watch_filters();
-  void look_at_filters(bool are_in_mpi);
   void on_other_mpi(const std::string& cause);
   void on_interrupt(int signal);
+  void keep_time_limit();
+  std::string time_limit_cause() const;
   void begin_termination();
   void fail_as_interrupted(int signal);
   pid_t process_to_signal(pid_t child, RankId rank);
@@ -85,19 +97,17 @@ class NodeSupervisor {
   void notice_failure();
   bool is_over();
   bool must_stay_for_neighbours();
-  Ending conclude();
-  void notice_late_losses(const Ending& ending);
-  void tell_of_unfinished_program(Ending& ending);
-  void tell_of_losses(Ending& ending);
-  void let_filters_finish(Ending& ending);
+  Outcome conclude();
+  void linger();
+  std::optional<Outcome> find_loss();
 
-  const Launch& launch_;
+  const Launch launch_;
   os::EventLoop& loop_;
   const NodeId self_;
   const std::vector<std::string> host_names_;
-  const FinalReport final_report_;
   const FailureHandler on_failure_;
   const Time began_;
+  const bool gives_sessions_;
   Descendants descendants_;
   const std::vector<os::CpuSet> rank_cpus_;  // from the first rank on; empty if they are not bound
   const std::unique_ptr<NodeService> service_;
@@ -115,18 +125,22 @@ class NodeSupervisor {
   WrapperWatch wrappers_;
   HiddenMpiWatch hidden_mpi_;
 
+  Time time_limit_at_;
+  bool is_out_of_time_ = false;
+  Duration elapsed_{};  // until the ranks' end
+  bool is_user_waiting_ = false;
   bool failed_ = false;
-  int interrupted_by_ = 0;       // the first signal that this process itself was sent
+  int interrupted_by_ = 0;  // the first signal that this process itself was sent
+  const pid_t parent_ = getppid();
   bool is_terminating_ = false;  // SIGTERM has reached some machine of the job
+  Time grace_ends_at_ = kNever;  // that of SIGTERM
   std::set<RankId> sent_sigterm_;
   std::set<RankId> wrapped_;  // ranks whose program was below a wrapper when the job started
   UserSignals user_signals_;
-  int latest_signal_ = 0;  // SIGTERM, SIGUSR1 or SIGUSR2
+  std::set<int> jobs_signals_;  // each may have gone to every process
+  int latest_signal_ = 0;
   bool has_lost_a_wrapper_ = false;
-  // What the job's end has waited for. `filters_` suspects it only if a signal comes meanwhile,
-  // because a wrapper may itself have sent SIGTERM to a monitor that is slow to leave.
-  std::set<pid_t> awaited_;
-  FilterWatch filters_;
+  Leftovers leftovers_;
   Countdown countdown_;
 };
 

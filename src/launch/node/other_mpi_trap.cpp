@@ -47,8 +47,10 @@ OtherMpiTrap::OtherMpiTrap(os::EventLoop& loop, Handler on_caught)
 std::vector<std::string> OtherMpiTrap::environment() const {
   const std::string address = fmt::format("127.0.0.1:{}", port_);
   std::vector<std::string> entries{
-      "PMI_PORT=" + address, "PMI_ID=" + pmi_id_, "PMIX_NAMESPACE=" + pmix_namespace_,
-      "PMIX_RANK=0",
+      "PMI_PORT=" + address, fmt::format("{}={}", pmi::kOwnPortVariable, address),
+      "PMI_ID=" + pmi_id_, "PMIX_NAMESPACE=" + pmix_namespace_, "PMIX_RANK=0",
+      // MPICH 5 refuses to choose between the two.
+      "MPIR_CVAR_PMI_VERSION=1",
       // Before version 5, Open MPI asks PMIx only if it believes that its own daemon is there.
       "OMPI_MCA_orte_local_daemon_uri=0.0;tcp://" + address};
   for (const char* version : {"2", "21", "3", "4", "41"}) {
@@ -77,7 +79,7 @@ void OtherMpiTrap::take_call() {
                    "cannot replace; " +
                        rebuild_advice()
                  : "the program uses an MPICH that Sluice cannot replace, because it is linked "
-                   "statically, or is found by an RPATH or a changed LD_LIBRARY_PATH; " +
+                   "statically, or a wrapper has changed LD_AUDIT; " +
                        rebuild_advice());
 }
 

@@ -12,6 +12,7 @@
 #include "launch/output/forwarder.h"
 #include "launch/process/signals.h"
 #include "os/clock.h"
+#include "os/close_range.h"
 #include "os/resource_limits.h"
 
 namespace sluice::launch {
@@ -24,13 +25,7 @@ constexpr Duration kTimeoutWhenInterrupted = 1s;
 
 }  // namespace
 
-Console::Console(bool is_below_srun)
-    : is_below_srun_(is_below_srun), error_sink_(sinks_[output_and_error_are_one_file() ? 0 : 1]) {
-  if (is_below_srun) {
-    for (LineSink& sink : sinks_) sink.wrap_for_srun();
-    const char* const node = std::getenv("SLURMD_NODENAME");
-    tell_srun(SrunPacket::kHello, fmt::format("{}={}", node ? node : "", getpid()));
-  }
+Console::Console() : error_sink_(sinks_[output_and_error_are_one_file() ? 0 : 1]) {
   int ends[2];
   os::checked(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends),
               "making a socket");
@@ -44,7 +39,7 @@ void Console::become_forwarder(os::FileDescriptor intake) {
   prctl(PR_SET_NAME, "sluice-output");
   // It may outlive the agent, and must not keep the agent's ports open.
   dup2(intake.release(), STDIN_FILENO);
-  closefrom(STDERR_FILENO + 1);
+  os::close_from(STDERR_FILENO + 1);
   try {
     forward_output(os::FileDescriptor(STDIN_FILENO), sinks_[0], error_sink_);
   } catch (const std::exception& error) {
@@ -59,19 +54,13 @@ bool Console::adopt(const RankStreams& streams) {
   return send_to_forwarder(intake_.get(), streams);
 }
 
-void Console::say(const std::string& line) {
-  lines_to_say_.add([&sink = error_sink_, text = "sluice: " + line + "\n"] {
-    sink.write(STDERR_FILENO, kLauncher, text);
-  });
+void Console::quote(const std::string& lines) {
+  if (speaker_) return speaker_(lines);
+  lines_to_say_.add([&sink = error_sink_, lines] { sink.write(STDERR_FILENO, kLauncher, lines); });
 }
 
 int Console::print(int fd, std::string_view text) {
   return (fd == STDOUT_FILENO ? sinks_[0] : error_sink_).write(fd, kLauncher, text);
-}
-
-void Console::tell_srun(SrunPacket kind, std::string_view body) const {
-  if (!is_below_srun_) return;
-  for (const int fd : {STDOUT_FILENO, STDERR_FILENO}) write_all(fd, srun_packet(kind, body));
 }
 
 bool Console::finish(bool interrupted, Duration grace) {
@@ -85,7 +74,7 @@ bool Console::finish(bool interrupted, Duration grace) {
     const Duration limit = has_grace ? std::max(grace, kTimeoutWhenInterrupted) : Duration{};
     deadline = std::min(deadline, os::now() + limit);
   };
-  const SignalWatch signals(loop, {on_interrupt, [](pid_t, int) {}});
+  const SignalWatch signals(loop, {on_interrupt, [](const EndedChild&) {}});
 
   // A pipe that closes after our last line lets us wait for that on the loop too.
   Pipe spoken;
@@ -96,7 +85,6 @@ bool Console::finish(bool interrupted, Duration grace) {
   });
   lines_to_say_.add([done = spoken.writer.release()] { close(done); });
 
-  // In an agent that was forked, the forwarder is no child, and waitpid fails.
   const auto forwarding = [this] { return waitpid(forwarder_, nullptr, WNOHANG) == 0; };
   while ((speaking || forwarding()) && os::now() < deadline) loop.run_once(deadline);
   was_interrupted_ |= os::now() >= deadline;
@@ -104,6 +92,10 @@ bool Console::finish(bool interrupted, Duration grace) {
     kill(forwarder_, SIGKILL);
     waitpid(forwarder_, nullptr, 0);
   }
+  return has_forwarded_all();
+}
+
+bool Console::has_forwarded_all() const {
   return forwarder_finished_[0] && std::ranges::none_of(sinks_, &LineSink::has_lost_text);
 }
 

@@ -24,6 +24,12 @@ namespace {
 constexpr std::size_t kSpareDescriptors = 16;
 constexpr Duration kPromptDelay = std::chrono::milliseconds(100);
 
+// It comes with a rank's pipes.
+struct PipesNote {
+  bool has_input;
+  std::optional<RankId> label;
+};
+
 class Forwarder {
  public:
   Forwarder(os::FileDescriptor intake, LineSink& output, LineSink& error, RepeatedErrors& repeats)
@@ -66,6 +72,8 @@ class Forwarder {
     int destination;
     LineSink::Author author;
     std::string unfinished;
+    std::string label;
+    bool is_within_line = false;
   };
 
   // What we have shown of a stream's present line.
@@ -96,23 +104,26 @@ class Forwarder {
 
   void take_pipes() {
     while (!is_full() && os::wait_for_input(intake_.get(), Time{})) {
-      char has_input = 0;
-      std::vector<os::FileDescriptor> pipes = os::receive_descriptors(intake_.get(), &has_input);
+      PipesNote note{};
+      std::vector<os::FileDescriptor> pipes;
+      os::receive_with_descriptors(intake_.get(), std::as_writable_bytes(std::span(&note, 1)),
+                                   pipes);
       if (pipes.empty()) {
         loop_.remove(intake_.get());
         intake_ = {};
         return;
       }
-      add_stream(pipes.at(0).release(), STDOUT_FILENO, has_input != 0);
-      add_stream(pipes.at(1).release(), STDERR_FILENO, has_input != 0);
+      add_stream(pipes.at(0).release(), STDOUT_FILENO, note);
+      add_stream(pipes.at(1).release(), STDERR_FILENO, note);
     }
   }
 
-  void add_stream(int pipe, int destination, bool may_prompt) {
+  void add_stream(int pipe, int destination, const PipesNote& note) {
     fcntl(pipe, F_SETFL, O_NONBLOCK);  // let_prompt_finish() may read it ahead of the loop
     Stream& stream = streams_[pipe] = {os::FileDescriptor(pipe), destination, ++last_author_};
     loop_.add(pipe, EPOLLIN, [this, &stream](std::uint32_t) { copy_from(stream); });
-    if (may_prompt) prompts_[pipe] = {};
+    if (note.label) stream.label = fmt::format("[{}] ", *note.label);
+    if (note.has_input) prompts_[pipe] = {};
   }
 
   void copy_from(Stream& stream) {
@@ -172,6 +183,15 @@ class Forwarder {
     return stream.destination == STDOUT_FILENO ? output_ : error_;
   }
 
+  static std::string with_labels(std::string_view text, Stream& stream) {
+    std::string labelled;
+    for (const char c : text) {
+      if (!std::exchange(stream.is_within_line, c != '\n')) labelled += stream.label;
+      labelled += c;
+    }
+    return labelled;
+  }
+
   void flush(Stream& stream, std::size_t bytes) {
     if (bytes == 0) return;
     LineSink& sink = sink_of(stream);
@@ -182,9 +202,10 @@ class Forwarder {
       }
     }
     const std::string_view text(stream.unfinished.data(), bytes);
-    const int error = stream.destination == STDERR_FILENO
-                          ? sink.write(STDERR_FILENO, stream.author, repeats_.remove_from(text))
-                          : sink.write(STDOUT_FILENO, stream.author, text);
+    std::string shown =
+        stream.destination == STDERR_FILENO ? repeats_.remove_from(text) : std::string(text);
+    if (!stream.label.empty()) shown = with_labels(shown, stream);
+    const int error = sink.write(stream.destination, stream.author, shown);
     if (const auto prompt = prompts_.find(stream.pipe.get()); prompt != prompts_.end()) {
       prompt->second.on_shown(text);
     }
@@ -219,7 +240,8 @@ void forward_output(os::FileDescriptor intake, LineSink& output, LineSink& error
 
 bool send_to_forwarder(int intake, const RankStreams& streams) {
   const std::array pipes{streams.output.reader.get(), streams.error.reader.get()};
-  if (os::send_descriptors(intake, pipes, static_cast<char>(streams.has_input))) return true;
+  const PipesNote note{streams.has_input, streams.label};
+  if (os::send_with_descriptors(intake, std::as_bytes(std::span(&note, 1)), pipes)) return true;
   if (errno == EAGAIN || errno == ETOOMANYREFS) return false;
   throw std::system_error(errno, std::generic_category(), "reaching the output process");
 }

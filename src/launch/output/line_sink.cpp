@@ -6,8 +6,6 @@
 
 #include <cerrno>
 
-#include "launch/output/srun_packets.h"
-
 namespace sluice::launch {
 
 int write_all(int fd, std::string_view text) {
@@ -42,33 +40,14 @@ LineSink::LineSink() {
   pthread_mutexattr_destroy(&attributes);
 }
 
-int LineSink::put(int fd, std::string_view text) const {
-  return wraps_for_srun_ ? write_all(fd, srun_packet(SrunPacket::kText, text))
-                         : write_all(fd, text);
-}
-
-void LineSink::lock() {
-  if (pthread_mutex_lock(&mutex_) == EOWNERDEAD) pthread_mutex_consistent(&mutex_);
-}
-
-void LineSink::write_packet(int fd, std::string_view packet) {
-  lock();
-  is_writing_ = true;  // text may be waiting behind it
-  write_all(fd, packet);
-  is_writing_ = false;
-  pthread_mutex_unlock(&mutex_);
-}
-
 int LineSink::write(int fd, Author author, std::string_view text) {
   if (text.empty()) return 0;
-  lock();
-  is_writing_ = true;
-  if (unfinished_by_ != 0 && unfinished_by_ != author) put(fd, "\n");
+  if (pthread_mutex_lock(&mutex_) == EOWNERDEAD) pthread_mutex_consistent(&mutex_);
+  if (unfinished_by_ != 0 && unfinished_by_ != author) write_all(fd, "\n");
   unfinished_by_ = author;  // in case we are killed part of the way
-  const int error = put(fd, text);
+  const int error = write_all(fd, text);
   if (error != 0) has_lost_text_ = true;
   if (text.back() == '\n') unfinished_by_ = 0;
-  is_writing_ = false;
   pthread_mutex_unlock(&mutex_);
   return error;
 }

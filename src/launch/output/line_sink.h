@@ -26,20 +26,10 @@ class LineSink {
   // is ended only if another author writes next. Returns 0, or the error for which text was lost.
   int write(int fd, Author author, std::string_view text);
   bool has_lost_text() const { return has_lost_text_; }
-  bool is_writing() const { return is_writing_; }
-  // From now on the text is wrapped for its way through srun; see srun_packets.h.
-  void wrap_for_srun() { wraps_for_srun_ = true; }
-  // Puts a packet between those of the text. Blocks while the reader is slow.
-  void write_packet(int fd, std::string_view packet);
 
  private:
-  void lock();
-  int put(int fd, std::string_view text) const;
-
   pthread_mutex_t mutex_;
   Author unfinished_by_ = 0;
-  bool wraps_for_srun_ = false;
-  std::atomic<bool> is_writing_ = false;
   std::atomic<bool> has_lost_text_ = false;
 };
 

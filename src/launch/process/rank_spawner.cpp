@@ -20,9 +20,11 @@ struct Plan {
   std::vector<int> kept;
   rlimit file_limit;
   os::CpuSet cpus;
+  bool shares_our_session;
 };
 
 [[noreturn]] void become_rank(const Plan& plan, ExecError& error) {
+  if (!plan.shares_our_session) setsid();
   for (int fd = 0; fd < 3; ++fd) dup2(plan.standard_streams[fd], fd);
   for (const int fd : plan.kept) fcntl(fd, F_SETFD, 0);
   setrlimit(RLIMIT_NOFILE, &plan.file_limit);
@@ -56,7 +58,8 @@ pid_t spawn_rank(const Program& program, const RankStreams& streams,
                                  streams.output.writer.get(), streams.error.writer.get()},
             .kept = inheritance.descriptors,
             .file_limit = original_file_limit(),
-            .cpus = inheritance.cpus};
+            .cpus = inheritance.cpus,
+            .shares_our_session = inheritance.shares_our_session};
   if (inheritance.handed_over) plan.kept.push_back(inheritance.handed_over.get());
 
   // Not vfork or posix_spawn, which wait for the exec. On a slow file server that can take longer

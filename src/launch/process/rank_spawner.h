@@ -15,10 +15,12 @@ struct RankInheritance {
   std::vector<int> descriptors;          // under the same numbers
   os::FileDescriptor handed_over;        // likewise, but our copy is closed afterwards
   os::CpuSet cpus;                       // empty: the same as ours
+  bool shares_our_session = false;
 };
 
 struct RankStreams {
   bool has_input = false;  // it reads our standard input, so it may print prompts
+  std::optional<RankId> label;
   Pipe output;
   Pipe error;
 };

@@ -4,11 +4,14 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include <sys/prctl.h>
 #include <csignal>
 
 #include "base/check.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
+#include "os/process_state.h"
+#include "os/resource_limits.h"
 
 namespace sluice::launch {
 namespace {
@@ -61,14 +64,38 @@ void put_back_the_sigterm() {
   kill(getpid(), SIGTERM);
 }
 
-void let_interrupts_end_a_first_process() {
-  if (getpid() != 1) return;
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
-    struct sigaction action {};
-    sigaction(signal, nullptr, &action);
-    if (action.sa_handler != SIG_DFL) continue;
-    std::signal(signal, [](int number) { _exit(os::exit_code_for_signal(number)); });
+void leave_strangers_behind() {
+  siginfo_t child{};
+  if (getpid() != 1 && waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) != 0) return;
+  sigset_t before;
+  sigprocmask(SIG_BLOCK, nullptr, &before);
+  hold_signals();
+  const pid_t job = os::make_process();
+  if (job == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    sigprocmask(SIG_SETMASK, &before, nullptr);
+    return;
   }
+  prctl(PR_SET_NAME, "sluice-parent");
+  const sigset_t signals = watched_signals();
+  while (true) {
+    const int signal = sigwaitinfo(&signals, nullptr);
+    if (signal > 0 && signal != SIGCHLD) kill(job, signal);
+    int status = 0;
+    for (pid_t ended; (ended = waitpid(-1, &status, WNOHANG)) > 0;) {
+      if (ended == job) _exit(os::exit_code_of(status));
+    }
+  }
+}
+
+// Its name and group can be read only until it is collected.
+std::optional<EndedChild> collect_if_ended(pid_t child) {
+  siginfo_t news{};
+  waitid(P_PID, child, &news, WEXITED | WNOHANG | WNOWAIT);
+  if (news.si_pid == 0) return std::nullopt;
+  EndedChild ended{.pid = child, .name = os::name_of(child), .group = getpgid(child)};
+  waitpid(child, &ended.wait_status, 0);
+  return ended;
 }
 
 void hold_user_signals() {
@@ -118,14 +145,19 @@ void SignalWatch::poll() {
   };
   // Ctrl-C kills the children too. It is the cause, so it is always reported before their deaths.
   take_interrupts();
-  int status = 0;
-  for (pid_t child; (child = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED)) > 0;) {
-    if (WIFSIGNALED(status)) take_interrupts();
-    if (WIFSIGNALED(status) || WIFEXITED(status)) {
-      handlers_.on_child_exited(child, status);
-    } else if (handlers_.on_child_stopped_or_continued) {
-      handlers_.on_child_stopped_or_continued(child, WIFSTOPPED(status));
-    }
+  while (true) {
+    siginfo_t news{};
+    waitid(P_ALL, 0, &news, WSTOPPED | WCONTINUED | WNOHANG);
+    if (news.si_pid == 0) break;
+    if (!handlers_.on_child_stopped_or_continued) continue;
+    handlers_.on_child_stopped_or_continued(news.si_pid, news.si_code != CLD_CONTINUED);
+  }
+  while (true) {
+    siginfo_t news{};
+    waitid(P_ALL, 0, &news, WEXITED | WNOHANG | WNOWAIT);
+    if (news.si_pid == 0) break;
+    if (news.si_code != CLD_EXITED) take_interrupts();
+    if (const auto child = collect_if_ended(news.si_pid)) handlers_.on_child_exited(*child);
   }
 }
 

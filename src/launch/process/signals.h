@@ -2,6 +2,8 @@
 #pragma once
 
 #include <functional>
+#include <optional>
+#include <string>
 
 #include "os/event_loop.h"
 
@@ -11,9 +13,18 @@ namespace sluice::launch {
 // passing on a SIGTERM that the scheduler may have sent to everybody.
 int relayed_sigterm();
 
-// Until hold_signals(), an interrupt ends this process by its default action. The kernel spares the
-// first process of a container that, so there a handler does the same.
-void let_interrupts_end_a_first_process();
+// Whatever we adopt counts as the job's. But after `helper & exec sluice run`, or as the first
+// process of a container, we would adopt strangers. There this returns in a new process. The old
+// one keeps the strangers, passes signals on, and exits as the new one does.
+void leave_strangers_behind();
+
+struct EndedChild {
+  pid_t pid;
+  int wait_status;
+  std::string name;
+  pid_t group;
+};
+std::optional<EndedChild> collect_if_ended(pid_t child);
 
 // SIGUSR1 and SIGUSR2 are meant for the ranks. Until there are any, they must not end this process.
 // They wait for a SignalWatch.
@@ -44,7 +55,7 @@ class SignalWatch {
  public:
   struct Handlers {
     std::function<void(int signal)> on_interrupt;  // SIGINT, SIGTERM or SIGHUP
-    std::function<void(pid_t child, int wait_status)> on_child_exited;
+    std::function<void(const EndedChild&)> on_child_exited;
     std::function<void(pid_t child, bool is_stopped)> on_child_stopped_or_continued;  // optional
     std::function<void(int signal)> on_user_signal;  // SIGUSR1 or SIGUSR2; optional
   };

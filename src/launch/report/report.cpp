@@ -1,5 +1,7 @@
 #include "launch/report/report.h"
 
+#include <fmt/chrono.h>
+
 #include <bit>
 #include <cmath>
 
@@ -33,6 +35,7 @@ Json describe(const RecoveryRecord& recovery, const Report& report) {
   }
   Json last_machine = describe_machine(recovery.last_machine, report);
   last_machine["stall_ms"] = milliseconds(recovery.last_machine_stall);
+  last_machine["silence_ms"] = milliseconds(recovery.last_machine_silence);
   return {{"began_ms", milliseconds(recovery.began)},
           {"total_ms", milliseconds(recovery.total())},
           {"strict_ms", milliseconds(recovery.strict_total())},
@@ -127,8 +130,8 @@ Json describe(const JobTotals& totals, const Report& report) {
             {"libfabric", ranks.bulk_bytes_by_libfabric}}},
           {"libfabric_fallbacks", ranks.libfabric_fallbacks},
           {"bulk_connections_lost", ranks.bulk_connections_lost},
-          {"shortcut_packets", ranks.shortcut_packets},
-          {"shortcut_repeats", ranks.shortcut_repeats},
+          {"lane_packets", ranks.lane_packets},
+          {"lanes_closed", ranks.lanes_closed},
           {"pool_peak_bytes", ranks.pool_peak_bytes},
           {"send_copy_peak_bytes", ranks.send_copy_peak_bytes},
           {"agent_peak_rss_bytes", totals.agent_peak_rss_bytes},
@@ -139,6 +142,19 @@ Json describe(const JobTotals& totals, const Report& report) {
           {"pool_to_avoid_overflow_bytes", pool_to_avoid_overflow(ranks, report.job.pool_bytes)},
           {"busiest_collectors", describe(totals.collectors, report)},
           {"heaviest_senders", describe(totals.senders, report)}};
+}
+
+Json describe_lost_machines(const Report& report) {
+  Json list = Json::array();
+  for (const LostMachine& lost : report.lost_machines) {
+    list.push_back({{"machine", lost.machine}, {"host", lost.host}, {"attempt", lost.attempt}});
+  }
+  if ((list.empty() || report.lost_machines.back().attempt < report.attempts - 1) &&
+      report.failure && report.failure->blame.kind == Blame::Kind::kMachine) {
+    list.push_back(describe_machine(report.failure->blame.machine, report));
+    list.back()["attempt"] = report.attempts - 1;
+  }
+  return list;
 }
 
 }  // namespace
@@ -159,7 +175,10 @@ Json describe_machines(const std::vector<NodeId>& nodes, const Report& report) {
 }
 
 Json report_fields(const Report& report) {
+  const std::time_t started = std::chrono::system_clock::to_time_t(report.made_at - report.elapsed);
   Json json = {{"version", version()},
+               {"job_name", report.job_name.empty() ? Json(nullptr) : Json(report.job_name)},
+               {"started_at", fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", fmt::gmtime(started))},
                {"ranks", report.job.shape.ranks},
                {"nodes", report.job.shape.nodes},
                {"pool_bytes", report.job.pool_bytes},
@@ -169,7 +188,11 @@ Json report_fields(const Report& report) {
                {"tree_radix", report.job.tree_radix},
                {"elapsed_ms", milliseconds(report.elapsed)},
                {"exit_code", report.exit_code},
-               {"fatal_error", report.failure ? Json(report.failure->cause) : Json(nullptr)}};
+               {"fatal_error", report.failure ? Json(report.failure->cause) : Json(nullptr)},
+               {"attempts", report.attempts},
+               {"lost_machines", describe_lost_machines(report)}};
+  for (const auto& field : report.from_machine_zero.items())
+    json.emplace(field.key(), Json(field.value()));
   if (!report.measurements) return json;
   const Measurements& measured = *report.measurements;
   if (measured.recoveries) json.update(describe(measured.recoveries->figures, report));

@@ -1,4 +1,4 @@
-// What the file that `--report` asks for says. docs/launching.md lists its fields.
+// What the file that `--report` asks for says. docs/reference.md lists its fields.
 #pragma once
 
 #include <nlohmann/json.hpp>
@@ -21,16 +21,27 @@ struct Measurements {
   PoolHistory pool_history;
 };
 
+struct LostMachine {
+  std::int32_t attempt;
+  NodeId machine;
+  std::string host;
+};
+
 // A copy of all that is known about a job at one moment. It refers to nothing else, so another
 // thread may write it out. The final report, `sluice status` and the metrics are all made from one.
 struct Report {
   JobSettings job;
+  std::string job_name;
   std::vector<std::string> host_names;  // by machine
   std::vector<RankId> world_ranks;      // by RankId; empty if they are the same
   Duration elapsed{};
   int exit_code = 0;
   std::optional<JobFailure> failure;
+  std::int32_t attempts = 1;
+  std::vector<LostMachine> lost_machines;    // beside the one that the failure blames
+  Json from_machine_zero;                    // at a front: that agent's report, for its figures
   std::optional<Measurements> measurements;  // none if machine 0's agent died with them
+  std::chrono::system_clock::time_point made_at = std::chrono::system_clock::now();
 
   int world_rank(std::int64_t id) const {
     return world_rank_of(world_ranks, static_cast<RankId>(id));

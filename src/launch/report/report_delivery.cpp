@@ -17,7 +17,7 @@ std::string ReportDelivery::path_for_job() const {
 }
 
 void ReportDelivery::finish(Ending& ending, Console& console) const {
-  if (path_.empty() || (!memory_ && ending.exit_code == 0)) return;
+  if (path_.empty() || (!memory_ && (ending.exit_code == 0 || ending.is_report_anothers))) return;
   const auto trouble = std::make_shared<std::string>();
   const bool is_done = do_last_errand(ending, [this, ending, &console, trouble] {
     try {
@@ -42,7 +42,6 @@ void ReportDelivery::pass_to_stream(const Ending& ending, Console& console) cons
   json = corrected_report(json, ending.exit_code, ending.cause);
   const int descriptor = descriptor_named(path_).value_or(-1);
   if (descriptor != STDOUT_FILENO && descriptor != STDERR_FILENO) return write_report(path_, json);
-  if (console.is_below_srun()) return console.send_to_sruns_parent(SrunPacket::kReport, json);
   if (const int error = console.print(descriptor, json)) {
     throw std::system_error(error, std::generic_category(), "cannot write the report " + path_);
   }

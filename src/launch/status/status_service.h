@@ -7,6 +7,7 @@
 #include "launch/start_notice.h"
 #include "launch/status/metrics.h"
 #include "launch/status/status_socket.h"
+#include "launch/status/watchers.h"
 
 namespace sluice::launch {
 
@@ -31,11 +32,12 @@ class StatusService {
     await_next_poll_.push_back(std::move(handler));
   }
   void turn();
+  Watchers& watchers() { return watchers_; }
 
   Report report_so_far() const;  // without measurements
   Measurements measurements() const;
   // From now on, turn() calls the handler once a second.
-  using FiguresHandler = std::function<void(const JobTotals&, const RecoveryFigures&)>;
+  using FiguresHandler = std::function<void(const Report&)>;
   void pass_figures_to(FiguresHandler handler) { on_figures_ = std::move(handler); }
 
  private:
@@ -46,6 +48,7 @@ class StatusService {
   };
 
   Json status_from(const JobSnapshot& snapshot, StatusDetail detail) const;
+  Report figures_so_far() const;  // without the long lists
   Json status_without_poll() const;
   void answer(const Request& request, Json status) const;
   void tell_whether_whole(const JobSnapshot* snapshot);
@@ -61,6 +64,7 @@ class StatusService {
   StartNotice start_notice_{options_};
   std::optional<Door> local_door_;
   std::optional<MetricsServer> metrics_;
+  Watchers watchers_;
   std::vector<Request> waiting_;
   std::vector<WholenessHandler> await_next_poll_;
   std::vector<WholenessHandler> await_this_poll_;

@@ -16,11 +16,13 @@ namespace sluice::launch {
 inline constexpr const char* kStatusKey = "status";  // its value is a StatusDetail
 // Holds the answer as JSON text, whose fields keep their order.
 inline constexpr const char* kStatusTextKey = "json";
+inline constexpr const char* kExitCodeKey = "exit code";
 
 enum class StatusDetail : std::uint8_t {
   kIdentity,  // which job this is, with no status poll
   kBrief,     // without the report's long lists
   kFull,
+  kEnd,  // an empty answer now, and kExitCodeKey when the job has ended
 };
 
 // It is the kernel's word that counts there, so the framing's key is no secret.
@@ -28,6 +30,9 @@ inline constexpr Key kLocalKey{};
 
 // Eight digits that are the same on all of a job's machines, and say nothing about its key.
 std::string job_id_of(const JobKey& key);
+
+// In place of a machine: the front or a keeper, which outlives the agents and knows the exit code.
+inline constexpr NodeId kKeeperOfHost = -1;
 
 // These give no descriptor if they fail.
 os::FileDescriptor listen_for_status(const std::string& job_id, NodeId self);

@@ -3,14 +3,6 @@
 #include "mpi/objects/datatype/type_builder.h"
 
 namespace sluice::mpi {
-namespace {
-
-Buffer displaced(Buffer buffer, MPI_Aint bytes) {
-  buffer.base = reinterpret_cast<std::byte*>(reinterpret_cast<std::uintptr_t>(buffer.base) + bytes);
-  return buffer;
-}
-
-}  // namespace
 
 collective::View BufferArguments::view(const Even& memory) {
   return hold(memory.type).buffer(memory.address, memory.count);
@@ -26,8 +18,8 @@ collective::Blocks BufferArguments::blocks(const Uneven& memory, int ranks) {
   const Datatype& type = hold(memory.type);
   std::vector<Buffer> buffers(ranks);
   for (int rank = 0; rank < ranks; ++rank) {
-    buffers[rank] = displaced(type.buffer(memory.address, counts[rank]),
-                              checked_product(displacements[rank], type.extent()));
+    buffers[rank] = type.buffer(memory.address, counts[rank],
+                                checked_product(displacements[rank], type.extent()));
   }
   return collective::Blocks(std::move(buffers));
 }
@@ -44,7 +36,7 @@ collective::Blocks BufferArguments::blocks(const Mixed& memory, int ranks) {
     buffers[rank] =
         memory.address == MPI_BOTTOM
             ? type.buffer(reinterpret_cast<const void*>(displacements[rank]), counts[rank])
-            : displaced(type.buffer(memory.address, counts[rank]), displacements[rank]);
+            : type.buffer(memory.address, counts[rank], displacements[rank]);
   }
   return collective::Blocks(std::move(buffers));
 }

@@ -103,6 +103,7 @@ class PendingCollective final : public RequestTask {
 
  private:
   static constexpr int kRunningAtOnce = 4;
+  static constexpr int kSmallOnesRunningAtOnce = 16;
 
   void go_on() {
     if (!started_) {
@@ -119,7 +120,9 @@ class PendingCollective final : public RequestTask {
   // deadlock: all ranks start them in the same order, and the oldest always runs.
   bool has_its_turn() const {
     const CollectiveState::Turn* turn = &turn_;
-    for (int older = 0; turn && older < kRunningAtOnce; ++older) turn = turn->hook.previous;
+    const bool is_small = !communicator_->is_inter() && !what_->needs_much_scratch(team_.size());
+    const int limit = is_small ? kSmallOnesRunningAtOnce : kRunningAtOnce;
+    for (int older = 0; turn && older < limit; ++older) turn = turn->hook.previous;
     return turn == nullptr;
   }
 
@@ -127,8 +130,9 @@ class PendingCollective final : public RequestTask {
     auto& unfinished = communicator_->collectives.unfinished;
     unfinished.erase(turn_);
     const CollectiveState::Turn* next = unfinished.front();
-    for (int older = 1; next && older < kRunningAtOnce; ++older) next = next->hook.next;
-    if (next) next->task.wake();
+    for (int place = 1; next && place <= kSmallOnesRunningAtOnce; ++place, next = next->hook.next) {
+      if (place == kRunningAtOnce || place == kSmallOnesRunningAtOnce) next->task.wake();
+    }
   }
 
   Ref<Communicator> communicator_;

@@ -1,7 +1,7 @@
 #include "mpi/collectives/spare_memory.h"
 
 #include <atomic>
-#include <cstdlib>
+#include <new>
 
 namespace sluice::mpi {
 namespace {
@@ -14,12 +14,13 @@ std::atomic<void*> spare = nullptr;
 }  // namespace
 
 void keep_spare_memory() {
-  if (!spare.load(std::memory_order_relaxed)) std::free(spare.exchange(std::malloc(kSpareBytes)));
+  if (!spare.load(std::memory_order_relaxed))
+    operator delete(spare.exchange(operator new(kSpareBytes, std::nothrow)));
 }
 
 bool give_up_spare_memory() {
   void* const block = spare.exchange(nullptr);
-  std::free(block);
+  operator delete(block);
   return block != nullptr;
 }
 

@@ -45,6 +45,8 @@ int* predefined_attribute(int key) {
   }
 }
 
+}  // namespace
+
 void hand_over(std::optional<void*> found, void* value, int* flag) {
   required(flag, "flag") = found.has_value();
   if (found) required(static_cast<void**>(value), "value") = *found;
@@ -65,8 +67,6 @@ int free_key(const char* function, Keyval::Owner owner, int* key) {
     *key = MPI_KEYVAL_INVALID;
   });
 }
-
-}  // namespace
 
 int set_comm_attribute(MPI_Comm comm, int key, AttributeValue value) {
   return enter("PMPI_Comm_set_attr", comm, [&] {

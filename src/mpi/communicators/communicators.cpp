@@ -4,6 +4,7 @@
 #include "mpi/collectives/collective_call.h"
 #include "mpi/entry.h"
 #include "mpi/objects/info.h"
+#include "mpi/objects/request/attached_buffer.h"
 #include "mpi/objects/request/request.h"
 #include "mpi/text.h"
 
@@ -59,6 +60,7 @@ int color_for(int split_type, MPI_Info info) {
     case MPI_COMM_TYPE_SHARED:
       return machine;
     case MPI_COMM_TYPE_HW_GUIDED:
+    case MPI_COMM_TYPE_RESOURCE_GUIDED:
       if (info == MPI_INFO_NULL) return MPI_UNDEFINED;
       return Info::from(info).get("mpi_hw_resource_type") == "mpi_shared_memory" ? machine
                                                                                  : MPI_UNDEFINED;
@@ -139,10 +141,14 @@ SLUICE_MPI(Comm_create_group)(MPI_Comm comm, MPI_Group handle, int tag, MPI_Comm
 
 SLUICE_MPI(Comm_free)(MPI_Comm* handle) {
   const MPI_Comm comm = handle ? *handle : MPI_COMM_WORLD;
-  return enter(__func__, comm, [&] {
+  return enter(__func__, comm, [&](const char* name) {
     Communicator& communicator = Communicator::from(required(handle, "communicator"));
     if (communicator.is_predefined())
       fail(MPI_ERR_COMM, "a predefined communicator cannot be freed");
+    if (communicator.attached_buffer) {
+      Call call(name);
+      communicator.attached_buffer->detach(call);
+    }
     if (communicator.is_used_by_program_alone()) communicator.attributes.clear(comm);
     communicator.take_from_program(*handle, MPI_ERR_COMM);
   });

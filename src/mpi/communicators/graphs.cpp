@@ -1,8 +1,8 @@
 // Graph and distributed-graph topologies. Ranks are never reordered.
 #include <algorithm>
-#include <numeric>
 
 #include "mpi/communicators/communicators.h"
+#include "mpi/communicators/edge_routing.h"
 #include "mpi/entry.h"
 #include "mpi/objects/info.h"
 
@@ -73,48 +73,6 @@ Edges checked_edges(const Communicator& parent, int count, const int* ranks, con
     edges.weights.push_back(weight);
   }
   return edges;
-}
-
-// It travels as three integers.
-struct Edge {
-  int source;
-  int destination;
-  int weight;
-};
-constexpr int kIntsInEdge = sizeof(Edge) / sizeof(int);
-
-// Any rank may name any edge. This sends each to the ranks at its ends, and returns those that
-// touch this rank. They come in the order of the ranks that named them, so the two ends agree about
-// the order of parallel edges.
-std::vector<Edge> deliver_to_their_ends(const Communicator& parent, std::span<const Edge> named) {
-  std::vector<std::pair<int, Edge>> addressed;
-  for (const Edge& edge : named) {
-    addressed.emplace_back(edge.source, edge);
-    if (edge.destination != edge.source) addressed.emplace_back(edge.destination, edge);
-  }
-  std::ranges::stable_sort(addressed, {}, &std::pair<int, Edge>::first);
-
-  std::vector<Edge> leaving;
-  std::vector<int> send_counts(parent.size());
-  for (const auto& [rank, edge] : addressed) {
-    leaving.push_back(edge);
-    send_counts[rank] += kIntsInEdge;
-  }
-  std::vector<int> receive_counts(parent.size());
-  pass_on(PMPI_Alltoall(send_counts.data(), 1, MPI_INT, receive_counts.data(), 1, MPI_INT,
-                        parent.handle()));
-
-  const auto offsets_for = [](const std::vector<int>& counts) {
-    std::vector<int> offsets(counts.size() + 1);
-    std::partial_sum(counts.begin(), counts.end(), offsets.begin() + 1);
-    return offsets;
-  };
-  const std::vector<int> receive_offsets = offsets_for(receive_counts);
-  std::vector<Edge> arriving(receive_offsets.back() / kIntsInEdge);
-  pass_on(PMPI_Alltoallv(leaving.data(), send_counts.data(), offsets_for(send_counts).data(),
-                         MPI_INT, arriving.data(), receive_counts.data(), receive_offsets.data(),
-                         MPI_INT, parent.handle()));
-  return arriving;
 }
 
 std::vector<Edge> checked_named_edges(const Communicator& parent, int count, const int* sources,

@@ -100,6 +100,8 @@ int MPII_Comm_set_attr(MPI_Comm comm, int key, void* value, ValueKind kind);
 int MPII_Comm_get_attr(MPI_Comm comm, int key, void* value, int* flag, ValueKind wanted);
 int MPII_Type_set_attr(MPI_Datatype type, int key, void* value, ValueKind kind);
 int MPII_Type_get_attr(MPI_Datatype type, int key, void* value, int* flag, ValueKind wanted);
+int MPII_Win_set_attr(MPI_Win window, int key, void* value, ValueKind kind);
+int MPII_Win_get_attr(MPI_Win window, int key, void* value, int* flag, ValueKind wanted);
 void MPII_Keyval_set_proxy(int handle, CopyCaller* call_copy, DeleteCaller* call_delete);
 void MPII_Grequest_set_lang_f77(MPI_Request handle);
 

@@ -52,14 +52,12 @@ void MPII_Grequest_set_lang_f77(MPI_Request handle) {
   });
 }
 
-// Windows are not supported, so none exists.
-
-int MPII_Win_set_attr(MPI_Win window, int key, void* value, ValueKind /*kind*/) {
-  return PMPI_Win_set_attr(window, key, value);
+int MPII_Win_set_attr(MPI_Win window, int key, void* value, ValueKind kind) {
+  return set_window_attribute(window, key, {value, kind});
 }
 
-int MPII_Win_get_attr(MPI_Win window, int key, void* value, int* flag, ValueKind /*wanted*/) {
-  return PMPI_Win_get_attr(window, key, value, flag);
+int MPII_Win_get_attr(MPI_Win window, int key, void* value, int* flag, ValueKind wanted) {
+  return get_window_attribute(window, key, value, flag, wanted);
 }
 
 // The mpi_f08 module's MPI_STATUS_IGNORE and the like are variables, which it tells by their
@@ -70,6 +68,10 @@ MPI_F08_status* MPI_F08_STATUS_IGNORE;
 MPI_F08_status* MPI_F08_STATUSES_IGNORE;
 int* MPIR_C_MPI_UNWEIGHTED;
 int* MPIR_C_MPI_WEIGHTS_EMPTY;
+
+// gfortran's LOGICAL values.
+int MPIR_fortran_false = 0;
+int MPIR_fortran_true = 1;
 
 }  // extern "C"
 #pragma GCC visibility pop

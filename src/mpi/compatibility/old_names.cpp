@@ -19,8 +19,8 @@ SLUICE_MPI(Type_hindexed)
 }
 
 SLUICE_MPI(Type_struct)
-(int count, int lengths[], MPI_Aint displacements[], MPI_Datatype types[], MPI_Datatype* result) {
-  return PMPI_Type_create_struct(count, lengths, displacements, types, result);
+(int count, int lengths[], MPI_Aint displacements[], MPI_Datatype types[], MPI_Datatype* newtype) {
+  return PMPI_Type_create_struct(count, lengths, displacements, types, newtype);
 }
 
 SLUICE_MPI(Type_extent)(MPI_Datatype type, MPI_Aint* extent) {

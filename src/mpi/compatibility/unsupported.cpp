@@ -7,12 +7,8 @@
 namespace sluice::mpi {
 namespace {
 
-// In a function that has a communicator or an error handler, its parameter hides these.
-constexpr MPI_Comm comm = MPI_COMM_WORLD;
-constexpr MPI_Errhandler errhandler = MPI_ERRHANDLER_NULL;
-
-[[gnu::noinline]] int refuse(const char* function, MPI_Comm owner,
-                             MPI_Errhandler given = errhandler) {
+// The error goes to the handler that the function was given, if any, and otherwise to the owner's.
+[[gnu::noinline]] int refuse(const char* function, MPI_Comm owner, MPI_Errhandler given) {
   const auto refusal = [] {
     fail(MPI_ERR_UNSUPPORTED_OPERATION, "Sluice does not support this function");
   };
@@ -30,31 +26,13 @@ std::array<int, 2> weight_markers;
 
 }  // namespace
 
-#define SLUICE_FUNCTION(Result, name, parameters) \
-  SLUICE_MPI_RETURNING(Result, name) parameters { return refuse(__func__, comm, errhandler); }
-#include <sluice_mpi/unsupported.h>
-
-// MPICH's own extensions. A linker insists on them, because its Fortran layer imports them.
-#define SLUICE_EXTENSION(name)                                                                    \
-  extern "C" [[gnu::visibility("default")]] int PMPIX_##name() { return refuse(__func__, comm); } \
-  extern "C" [[gnu::visibility("default"), gnu::alias("PMPIX_" #name)]] int MPIX_##name();
-SLUICE_EXTENSION(Comm_agree)
-SLUICE_EXTENSION(Comm_failure_ack)
-SLUICE_EXTENSION(Comm_failure_get_acked)
-SLUICE_EXTENSION(Comm_revoke)
-SLUICE_EXTENSION(Comm_shrink)
-SLUICE_EXTENSION(Delete_error_class)
-SLUICE_EXTENSION(Delete_error_code)
-SLUICE_EXTENSION(Delete_error_string)
-SLUICE_EXTENSION(GPU_query_support)
-
-// These return an answer, not an error code, and it is no.
-#define SLUICE_GPU_QUERY(name)                                               \
-  extern "C" [[gnu::visibility("default")]] int PMPIX_##name() { return 0; } \
-  extern "C" [[gnu::visibility("default"), gnu::alias("PMPIX_" #name)]] int MPIX_##name();
-SLUICE_GPU_QUERY(Query_cuda_support)
-SLUICE_GPU_QUERY(Query_hip_support)
-SLUICE_GPU_QUERY(Query_ze_support)
+#pragma GCC diagnostic ignored "-Wunused-parameter"
+#define SLUICE_REFUSED(name, parameters, comm, errhandler)           \
+  extern "C" [[gnu::visibility("default")]] int P##name parameters { \
+    return refuse(__func__, comm, errhandler);                       \
+  }                                                                  \
+  extern "C" [[gnu::visibility("default"), gnu::alias("P" #name)]] decltype(P##name) name;
+#include <sluice_mpi/refused.h>
 
 // Data that programs import. MPICH's Fortran layer fills in the first two.
 #pragma GCC visibility push(default)

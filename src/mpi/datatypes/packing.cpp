@@ -26,6 +26,21 @@ std::span<Byte> advance(Byte* packed, Count size, Count* position, std::uint64_t
   return {packed + begin, bytes};
 }
 
+// Calls use(offset, piece), which fills the packed data or, if that is constant, reads it. Data in
+// the host's memory is one piece.
+template <class Byte, class Use>
+void on_host(std::span<Byte> packed, const Use& use) {
+  const Buffer place = Datatype::from(MPI_BYTE).buffer(packed.data(), std::ssize(packed));
+  if (!place.layout) return use(0, packed);
+  std::vector<std::byte> room(std::min<std::size_t>(packed.size(), 256 * kKiB));
+  for (std::size_t offset = 0; offset < packed.size(); offset += room.size()) {
+    const Bytes piece(room.data(), std::min(room.size(), packed.size() - offset));
+    if (std::is_const_v<Byte>) place.read(offset, piece);
+    use(offset, piece);
+    if (!std::is_const_v<Byte>) place.write(offset, piece);
+  }
+}
+
 MPI_Count external_size(const char* representation, MPI_Count count, const Datatype& type) {
   if (std::string_view(&required(representation, "data representation")) != "external32") {
     fail(MPI_ERR_UNSUPPORTED_DATAREP, "the data representation must be external32");
@@ -40,8 +55,9 @@ int pack_external(const char* function, const char* representation, const void* 
     const Datatype& type = Datatype::committed(datatype);
     const Buffer buffer = type.buffer(data, count);
     const MPI_Count bytes = external_size(representation, count, type);
-    external32::Converter(type, buffer)
-        .pack_next(advance(static_cast<std::byte*>(packed), size, position, bytes));
+    external32::Converter converter(type, buffer);
+    on_host(advance(static_cast<std::byte*>(packed), size, position, bytes),
+            [&](std::size_t /*offset*/, Bytes piece) { converter.pack_next(piece); });
   });
 }
 
@@ -52,8 +68,9 @@ int unpack_external(const char* function, const char* representation, const void
     const Datatype& type = Datatype::committed(datatype);
     const Buffer buffer = type.buffer(data, count);
     const MPI_Count bytes = external_size(representation, count, type);
-    external32::Converter(type, buffer)
-        .unpack_next(advance(static_cast<const std::byte*>(packed), size, position, bytes));
+    external32::Converter converter(type, buffer);
+    on_host(advance(static_cast<const std::byte*>(packed), size, position, bytes),
+            [&](std::size_t /*offset*/, ConstBytes piece) { converter.unpack_next(piece); });
   });
 }
 
@@ -66,8 +83,8 @@ SLUICE_MPI_AND_C(Pack,
                    return enter(__func__, comm, [&] {
                      Communicator::from(comm);
                      const Buffer buffer = Datatype::committed(type).buffer(data, count);
-                     buffer.read(
-                         0, advance(static_cast<std::byte*>(packed), size, position, buffer.bytes));
+                     on_host(advance(static_cast<std::byte*>(packed), size, position, buffer.bytes),
+                             [&](std::size_t offset, Bytes piece) { buffer.read(offset, piece); });
                    });
                  })
 
@@ -78,8 +95,11 @@ SLUICE_MPI_AND_C(Unpack,
                    return enter(__func__, comm, [&] {
                      Communicator::from(comm);
                      const Buffer buffer = Datatype::committed(type).buffer(data, count);
-                     buffer.write(0, advance(static_cast<const std::byte*>(packed), size, position,
-                                             buffer.bytes));
+                     on_host(advance(static_cast<const std::byte*>(packed), size, position,
+                                     buffer.bytes),
+                             [&](std::size_t offset, ConstBytes piece) {
+                               buffer.write(offset, piece);
+                             });
                    });
                  })
 

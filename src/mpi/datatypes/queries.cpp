@@ -159,6 +159,13 @@ SLUICE_MPI(Type_match_size)(int type_class, int size, MPI_Datatype* result) {
   });
 }
 
+SLUICE_MPI(Type_get_value_index)(MPI_Datatype value, MPI_Datatype index, MPI_Datatype* pair) {
+  return enter(__func__, [&] {
+    required(pair, "pair") =
+        Datatype::predefined_pair(Datatype::from(value).handle(), Datatype::from(index).handle());
+  });
+}
+
 SLUICE_MPI(Type_set_name)(MPI_Datatype type, const char* name) {
   return enter(__func__, [&] { Datatype::from(type).name.set(object_name_from(name)); });
 }

@@ -11,7 +11,9 @@
 
 #include "mpi/collectives/spare_memory.h"
 #include "mpi/entry.h"
+#include "mpi/environment/bad_buffers.h"
 #include "mpi/files/open_file.h"
+#include "mpi/gpu/driver.h"
 #include "mpi/objects/communicator/communicator.h"
 #include "mpi/objects/datatype/datatype.h"
 #include "mpi/objects/info.h"
@@ -37,6 +39,8 @@ void initialize(int thread_level) {
                                                    ? Group::create(0, 1, runtime().shape().ranks)
                                                    : Group::of(order));
   keep_spare_memory();
+  gpu::watch_for_driver();
+  explain_faults_in_buffers(runtime().world_rank());
   this_process.stage = Stage::kRunning;
   check_job();
 }

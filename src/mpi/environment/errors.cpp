@@ -32,6 +32,18 @@ SLUICE_MPI(Add_error_string)(int code, const char* text) {
   return enter(__func__, [&] { set_error_text(code, &required(text, "string")); });
 }
 
+SLUICE_MPI(Remove_error_class)(int error_class) {
+  return enter(__func__, [&] { remove_error_class(error_class); });
+}
+
+SLUICE_MPI(Remove_error_code)(int code) {
+  return enter(__func__, [&] { remove_error_code(code); });
+}
+
+SLUICE_MPI(Remove_error_string)(int code) {
+  return enter(__func__, [&] { set_error_text(code, ""); });
+}
+
 SLUICE_MPI(Comm_create_errhandler)
 (MPI_Comm_errhandler_function* function, MPI_Errhandler* handler) {
   return enter(__func__, [&] {

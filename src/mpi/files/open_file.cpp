@@ -304,6 +304,7 @@ int enter_file(const char* pmpi_name, MPI_File handle,
       fail(MPI_ERR_FILE, "{} is not an open file", static_cast<void*>(handle));
     });
   }
+  latest_call.store(pmpi_name + 1, std::memory_order_relaxed);
   return run_for_handler(pmpi_name, handle, file->error_handler,
                          [&](const char* name) { body(name, *file); });
 }

@@ -1,19 +1,22 @@
 #include "mpi/files/opening.h"
 
+#include <sys/random.h>
+
 #include <algorithm>
 #include <climits>
-#include <random>
 
 #include "mpi/files/transfer/range_lock.h"
 #include "mpi/objects/process.h"
 #include "mpi/text.h"
+#include "os/file_descriptor.h"
 
 namespace sluice::mpi {
 namespace {
 
 std::uint64_t random_number() {
-  std::random_device source;
-  return std::uniform_int_distribution<std::uint64_t>()(source);
+  std::uint64_t number = 0;
+  os::checked(getrandom(&number, sizeof number, 0), "getrandom");
+  return number;
 }
 
 bool is_on_one_machine(const Communicator& ranks) {

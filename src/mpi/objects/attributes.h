@@ -1,4 +1,4 @@
-// What a program hangs on a communicator or a datatype: values under keys.
+// What a program hangs on a communicator, a datatype or a window: values under keys.
 #pragma once
 
 #include <list>
@@ -20,7 +20,7 @@ CopyCaller call_c_copy_function;
 DeleteCaller call_c_delete_function;
 
 struct Keyval : Object<Keyval, MPI_KEYVAL_INVALID> {
-  enum class Owner : std::uint8_t { kCommunicator, kDatatype };
+  enum class Owner : std::uint8_t { kCommunicator, kDatatype, kWindow };
 
   Keyval(Owner kind, MPI_Copy_function* copy, MPI_Delete_function* erase, void* state)
       : owner(kind), on_copy(copy), on_delete(erase), extra_state(state) {}

@@ -10,9 +10,9 @@ namespace sluice::mpi {
 // While one exists, its thread's work is put off until it is destroyed.
 class DeferredWork {
  public:
-  DeferredWork() { current_ = this; }
+  DeferredWork() { threads_current_ = this; }
   ~DeferredWork() {
-    current_ = nullptr;
+    threads_current_ = nullptr;
     for (const std::function<void()>& work : queue_) work();
   }
   DeferredWork(const DeferredWork&) = delete;
@@ -27,6 +27,7 @@ class DeferredWork {
  private:
   static inline constinit thread_local DeferredWork* current_ = nullptr;
 
+  DeferredWork*& threads_current_ = current_;  // finding it takes a call in a shared library
   std::vector<std::function<void()>> queue_;
 };
 

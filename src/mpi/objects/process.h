@@ -17,6 +17,8 @@ struct Process {
   int thread_level = MPI_THREAD_SINGLE;
 };
 inline constinit Process this_process;
+// The name of the MPI function that any thread has entered last, for a rank's dying words.
+inline constinit std::atomic<const char*> latest_call = "MPI_Init";
 
 inline bool is_running() {
   return this_process.stage.load(std::memory_order_acquire) == Stage::kRunning;

@@ -43,7 +43,7 @@ int send_buffered(const char* function, const void* data, MPI_Count count, MPI_D
     const SendRequest send =
         send_of(communicator, destination, tag, type->buffer(data, count), SendMode::kNonblocking);
     Call call(name);
-    attached_buffer().send(call, send);
+    buffer_for(call, communicator).send(call, send);
   });
 }
 
@@ -168,26 +168,5 @@ SLUICE_MPI_AND_C(Sendrecv_replace,
                    return send_and_replace(__func__, buffer, count, datatype, destination, send_tag,
                                            source, receive_tag, comm, status);
                  })
-
-SLUICE_MPI_AND_C(Buffer_attach, (void* buffer, Count size), {
-  return enter(__func__, [&](const char* name) {
-    if (size < 0) fail(MPI_ERR_ARG, "size {} is negative", size);
-    if (!buffer && size > 0) fail(MPI_ERR_BUFFER, "the buffer is a null pointer");
-    Call call(name);
-    attached_buffer().attach(call,
-                             {static_cast<std::byte*>(buffer), static_cast<std::size_t>(size)});
-  });
-})
-
-SLUICE_MPI_AND_C(Buffer_detach, (void* address, Count* size), {
-  return enter(__func__, [&](const char* name) {
-    void*& buffer = required(static_cast<void**>(address), "address");
-    required(size, "size");
-    Call call(name);
-    const Bytes memory = attached_buffer().detach(call);
-    buffer = memory.data();
-    store_or_undefined(*size, memory.size());
-  });
-})
 
 }  // namespace sluice::mpi

@@ -18,6 +18,9 @@ struct Blame {
   Ref<Communicator> kept;
 };
 
+// What becomes of the requests that a call reports as done.
+enum class Outcome : bool { kCompleted, kLeftAsTheyAre };
+
 // The requests that one call was given, under the runtime's lock.
 class RequestList {
  public:
@@ -27,15 +30,7 @@ class RequestList {
         handles_(handles),
         wait_mode_(wait_mode),
         blame_(blame) {
-    for (int index = size() - 1; index >= 0; --index) {
-      Request* request = active(index);
-      if (!request) continue;
-      has_polled_ |= request->generalized() && request->generalized()->needs_polling();
-      // A file's errors return by default, which must not hide a failure from a communicator.
-      const bool is_of_a_file = request->generalized() && request->generalized()->is_of_a_file();
-      if (!is_of_a_file || !first_active_) blame_.comm = request->communicator->handle();
-      first_active_ = index;
-    }
+    look_at_all();
     call_->check_job();
   }
 
@@ -66,7 +61,7 @@ class RequestList {
     };
     if (wait_mode_ == WaitMode::kTest || has_polled_) {
       if (!until(all_done)) return false;
-    } else if (!all_done()) {
+    } else {
       call_->wait(all_done, [&] { return pending_receives_from(index); });
     }
     for (index = 0; index < size(); ++index) {
@@ -77,20 +72,22 @@ class RequestList {
 
   // The first that is done. Some request must be active.
   std::optional<int> until_any_done() {
-    int index = 0;
+    int index = first_done_;
+    bool has_just_looked = !has_polled_;
     const bool found = until([&] {
-      for (index = *first_active_; index < size(); ++index) {
-        if (is_ready(index)) return true;
-      }
-      return false;
+      if (std::exchange(has_just_looked, false)) return index < size();
+      index = *first_active_;
+      while (index < size() && !is_ready(index)) ++index;
+      return index < size();
     });
     return found ? std::optional(index) : std::nullopt;
   }
 
   // Reports on a request that is done, and frees it or makes it inactive. Fails if it did.
-  void complete(int index, MPI_Status* status) {
+  void complete(int index, MPI_Status* status, Outcome outcome) {
     Request* request = active(index);
     if (!request) return fill_empty(status);
+    if (outcome == Outcome::kLeftAsTheyAre) return peek(*request, status);
     try {
       request->generalized() ? query_and_free(*request, status) : request->report(status);
     } catch (const Error&) {
@@ -109,11 +106,11 @@ class RequestList {
   }
 
   // The same for one of several, whose error goes into its status until fail_if_any_did().
-  void complete_among(int index, MPI_Status* statuses, int position) {
+  void complete_among(int index, MPI_Status* statuses, int position, Outcome outcome) {
     MPI_Status* status = is_wanted(statuses) ? &statuses[position] : MPI_STATUS_IGNORE;
     int code = MPI_SUCCESS;
     try {
-      complete(index, status);
+      complete(index, status, outcome);
     } catch (const Error& error) {
       code = make_error_code(error.error_class, error.what());
       if (first_error_.empty()) first_error_ = fmt::format("request {}: {}", index, text_of(code));
@@ -126,6 +123,26 @@ class RequestList {
   }
 
  private:
+  void look_at_all() {
+    const Request* blamed = nullptr;
+    int first_active = size();
+    int first_done = size();
+    for (int index = size() - 1; index >= 0; --index) {
+      Request* request = active(index);
+      if (!request) continue;
+      first_active = index;
+      if (request->done()) first_done = index;
+      const GeneralizedRequest* generalized = request->generalized();
+      if (generalized && generalized->needs_polling()) has_polled_ = true;
+      // A file's errors return by default, which must not hide a failure from a communicator.
+      if (!generalized || !generalized->is_of_a_file() || !blamed) blamed = request;
+    }
+    first_done_ = first_done;
+    if (!blamed) return;
+    first_active_ = first_active;
+    blame_.comm = blamed->communicator->handle();
+  }
+
   int first_pending_from(int index) {
     for (; index < size(); ++index) {
       const Request* request = active(index);
@@ -136,7 +153,7 @@ class RequestList {
 
   template <class Done>
   bool until(const Done& done) {
-    return done() || (has_polled_ ? poll_until(done) : call_->until(wait_mode_, done));
+    return has_polled_ ? done() || poll_until(done) : call_->until(wait_mode_, done);
   }
 
   // Nothing announces that a polled request could go on, so a wait has to keep asking. It sleeps
@@ -205,6 +222,7 @@ class RequestList {
   WaitMode wait_mode_;
   Blame& blame_;
   std::optional<int> first_active_;
+  int first_done_ = 0;  // when the call began; size() if none was
   bool has_polled_ = false;
   std::string first_error_;
 };
@@ -221,7 +239,7 @@ int with_requests(const char* function, WaitMode wait_mode, int count, MPI_Reque
 }
 
 int complete_any(const char* function, WaitMode wait_mode, int count, MPI_Request* handles,
-                 int* index, int* flag, MPI_Status* status) {
+                 int* index, int* flag, MPI_Status* status, Outcome outcome = Outcome::kCompleted) {
   return with_requests(function, wait_mode, count, handles, [&](RequestList& requests) {
     required(index, "index") = MPI_UNDEFINED;
     required(flag, "flag") = !requests.has_active();
@@ -230,23 +248,39 @@ int complete_any(const char* function, WaitMode wait_mode, int count, MPI_Reques
     if (!done) return;
     *flag = 1;
     *index = *done;
-    requests.complete(*done, status);
+    requests.complete(*done, status, outcome);
   });
 }
 
+// Programs poll requests that they have completed long ago, so a null one takes no lock.
+int complete_one(const char* function, WaitMode wait_mode, MPI_Request* handle, int* flag,
+                 MPI_Status* status) {
+  if (handle && *handle == MPI_REQUEST_NULL) {
+    return enter(function, [&] {
+      check_job();
+      required(flag, "flag") = 1;
+      fill_empty(status);
+    });
+  }
+  int index = 0;
+  return complete_any(function, wait_mode, 1, handle, &index, flag, status);
+}
+
 int complete_all(const char* function, WaitMode wait_mode, int count, MPI_Request* handles,
-                 int* flag, MPI_Status* statuses) {
+                 int* flag, MPI_Status* statuses, Outcome outcome = Outcome::kCompleted) {
   return with_requests(function, wait_mode, count, handles, [&](RequestList& requests) {
     required(flag, "flag") = 0;
     if (!requests.until_all_done()) return;
     *flag = 1;
-    for (int index = 0; index < count; ++index) requests.complete_among(index, statuses, index);
+    for (int index = 0; index < count; ++index)
+      requests.complete_among(index, statuses, index, outcome);
     requests.fail_if_any_did();
   });
 }
 
 int complete_some(const char* function, WaitMode wait_mode, int count, MPI_Request* handles,
-                  int* completed, int* indices, MPI_Status* statuses) {
+                  int* completed, int* indices, MPI_Status* statuses,
+                  Outcome outcome = Outcome::kCompleted) {
   return with_requests(function, wait_mode, count, handles, [&](RequestList& requests) {
     required(completed, "count") = requests.has_active() ? 0 : MPI_UNDEFINED;
     if (!requests.has_active()) return;
@@ -254,7 +288,7 @@ int complete_some(const char* function, WaitMode wait_mode, int count, MPI_Reque
     for (int index = requests.until_any_done().value_or(count); index < count; ++index) {
       if (!requests.is_ready(index)) continue;
       indices[*completed] = index;
-      requests.complete_among(index, statuses, (*completed)++);
+      requests.complete_among(index, statuses, (*completed)++, outcome);
     }
     requests.fail_if_any_did();
   });
@@ -263,14 +297,12 @@ int complete_some(const char* function, WaitMode wait_mode, int count, MPI_Reque
 }  // namespace
 
 SLUICE_MPI(Wait)(MPI_Request* handle, MPI_Status* status) {
-  int index = 0;
   int flag = 0;
-  return complete_any(__func__, WaitMode::kWait, 1, handle, &index, &flag, status);
+  return complete_one(__func__, WaitMode::kWait, handle, &flag, status);
 }
 
 SLUICE_MPI(Test)(MPI_Request* handle, int* flag, MPI_Status* status) {
-  int index = 0;
-  return complete_any(__func__, WaitMode::kTest, 1, handle, &index, flag, status);
+  return complete_one(__func__, WaitMode::kTest, handle, flag, status);
 }
 
 SLUICE_MPI(Waitany)(int count, MPI_Request handles[], int* index, MPI_Status* status) {
@@ -307,6 +339,24 @@ SLUICE_MPI(Request_get_status)(MPI_Request handle, int* flag, MPI_Status* status
     if (!requests.has_active()) return fill_empty(status);
     if (*flag) requests.peek(*requests.active(0), status);
   });
+}
+
+SLUICE_MPI(Request_get_status_any)
+(int count, const MPI_Request handles[], int* index, int* flag, MPI_Status* status) {
+  return complete_any(__func__, WaitMode::kTest, count, const_cast<MPI_Request*>(handles), index,
+                      flag, status, Outcome::kLeftAsTheyAre);
+}
+
+SLUICE_MPI(Request_get_status_all)
+(int count, const MPI_Request handles[], int* flag, MPI_Status statuses[]) {
+  return complete_all(__func__, WaitMode::kTest, count, const_cast<MPI_Request*>(handles), flag,
+                      statuses, Outcome::kLeftAsTheyAre);
+}
+
+SLUICE_MPI(Request_get_status_some)
+(int count, const MPI_Request handles[], int* completed, int indices[], MPI_Status statuses[]) {
+  return complete_some(__func__, WaitMode::kTest, count, const_cast<MPI_Request*>(handles),
+                       completed, indices, statuses, Outcome::kLeftAsTheyAre);
 }
 
 }  // namespace sluice::mpi

@@ -63,9 +63,8 @@ SLUICE_MPI(Get_elements_x)(const MPI_Status* status, MPI_Datatype type, MPI_Coun
   return get_elements(__func__, status, type, count);
 }
 
-SLUICE_MPI(Status_set_elements)(MPI_Status* status, MPI_Datatype type, int count) {
-  return set_elements(__func__, status, type, count);
-}
+SLUICE_MPI_AND_C(Status_set_elements, (MPI_Status * status, MPI_Datatype type, Count count),
+                 { return set_elements(__func__, status, type, count); })
 
 SLUICE_MPI(Status_set_elements_x)(MPI_Status* status, MPI_Datatype type, MPI_Count count) {
   return set_elements(__func__, status, type, count);
@@ -77,6 +76,30 @@ SLUICE_MPI(Test_cancelled)(const MPI_Status* status, int* flag) {
 
 SLUICE_MPI(Status_set_cancelled)(MPI_Status* status, int flag) {
   return enter(__func__, [&] { set_outcome(real(status), bytes_in(real(status)), flag != 0); });
+}
+
+SLUICE_MPI(Status_get_source)(const MPI_Status* status, int* source) {
+  return enter(__func__, [&] { required(source, "source") = real(status).MPI_SOURCE; });
+}
+
+SLUICE_MPI(Status_set_source)(MPI_Status* status, int source) {
+  return enter(__func__, [&] { real(status).MPI_SOURCE = source; });
+}
+
+SLUICE_MPI(Status_get_tag)(const MPI_Status* status, int* tag) {
+  return enter(__func__, [&] { required(tag, "tag") = real(status).MPI_TAG; });
+}
+
+SLUICE_MPI(Status_set_tag)(MPI_Status* status, int tag) {
+  return enter(__func__, [&] { real(status).MPI_TAG = tag; });
+}
+
+SLUICE_MPI(Status_get_error)(const MPI_Status* status, int* error) {
+  return enter(__func__, [&] { required(error, "error") = real(status).MPI_ERROR; });
+}
+
+SLUICE_MPI(Status_set_error)(MPI_Status* status, int error) {
+  return enter(__func__, [&] { real(status).MPI_ERROR = error; });
 }
 
 SLUICE_MPI(Status_c2f)(const MPI_Status* from, MPI_Fint* to) {

@@ -13,8 +13,8 @@ using namespace arithmetic;  // NOLINT(google-build-using-namespace)
 static_assert(sizeof(int) == 4 && sizeof(long) == 8 && sizeof(bool) == 1);
 
 template <class T, class Operator>
-[[gnu::noinline]] void loop(const std::byte* left, const std::byte* right, std::byte* out,
-                            std::size_t bytes) {
+[[gnu::always_inline]] inline void combine_all(const std::byte* left, const std::byte* right,
+                                               std::byte* out, std::size_t bytes) {
   using Element = Packed<T>;
   const std::size_t count = bytes / Element::kBytes;
 #ifndef __clang__
@@ -25,6 +25,44 @@ template <class T, class Operator>
     const auto result = Operator::apply(Element::load(left + at), Element::load(right + at));
     Element::store(out + at, static_cast<T>(result));
   }
+}
+
+template <class T, class Operator>
+[[gnu::noinline]] void narrow_loop(const std::byte* left, const std::byte* right, std::byte* out,
+                                   std::size_t bytes) {
+  combine_all<T, Operator>(left, right, out, bytes);
+}
+
+#ifdef __x86_64__
+template <class T, class Operator>
+[[gnu::noinline, gnu::target("avx2")]] void avx2_loop(const std::byte* left, const std::byte* right,
+                                                      std::byte* out, std::size_t bytes) {
+  combine_all<T, Operator>(left, right, out, bytes);
+}
+
+template <class T, class Operator>
+[[gnu::noinline, gnu::target("avx512bw,avx512dq,avx512vl")]] void avx512_loop(
+    const std::byte* left, const std::byte* right, std::byte* out, std::size_t bytes) {
+  combine_all<T, Operator>(left, right, out, bytes);
+}
+#endif
+
+// The width of the vectors changes no bit; see arithmetic.h.
+template <class T, class Operator, bool kHasVectors>
+void loop(const std::byte* left, const std::byte* right, std::byte* out, std::size_t bytes) {
+#ifdef __x86_64__
+  if constexpr (kHasVectors) {
+    constexpr std::size_t kWorthWideVectors = 256;
+    // The processors with AVX-512 that came before VBMI2 lower their clock for it.
+    if (bytes >= kWorthWideVectors && __builtin_cpu_supports("avx512vbmi2")) {
+      return avx512_loop<T, Operator>(left, right, out, bytes);
+    }
+    if (bytes >= kWorthWideVectors / 2 && __builtin_cpu_supports("avx2")) {
+      return avx2_loop<T, Operator>(left, right, out, bytes);
+    }
+  }
+#endif
+  narrow_loop<T, Operator>(left, right, out, bytes);
 }
 
 // The type of number that an operation on T computes with.
@@ -40,11 +78,11 @@ void in_default_modes(const std::byte* left, const std::byte* right, std::byte* 
                       std::size_t bytes) {
   using Number = decltype(number_in(T{}));
   if constexpr (std::is_integral_v<Number>) {
-    loop<T, Operator>(left, right, out, bytes);
+    loop<T, Operator, true>(left, right, out, bytes);
   } else {
     constexpr bool kIsSse = std::is_same_v<Number, float> || std::is_same_v<Number, double>;
     const std::conditional_t<kIsSse, SseFloatEnvironment, FloatEnvironment> defaults;
-    loop<T, Operator>(left, right, out, bytes);
+    loop<T, Operator, kIsSse>(left, right, out, bytes);
   }
 }
 
@@ -88,6 +126,30 @@ Kernel located(MPI_Op op) {
   return op == MPI_MINLOC ? in_default_modes<Located<Value, Index>, MinimumAndPlace> : nullptr;
 }
 
+Kernel for_pairs(MPI_Op op, MPI_Datatype element) {
+  switch (element) {
+    case MPI_SHORT_INT:
+      return located<short, int>(op);
+    case MPI_2INT:
+    case MPI_2INTEGER:
+      return located<int, int>(op);
+    case MPI_LONG_INT:
+      return located<long, int>(op);
+    case MPI_FLOAT_INT:
+      return located<float, int>(op);
+    case MPI_DOUBLE_INT:
+      return located<double, int>(op);
+    case MPI_LONG_DOUBLE_INT:
+      return located<long double, int>(op);
+    case MPI_2REAL:
+      return located<float, float>(op);
+    case MPI_2DOUBLE_PRECISION:
+      return located<double, double>(op);
+    default:
+      return nullptr;
+  }
+}
+
 }  // namespace
 
 Kernel find_kernel(MPI_Op op, MPI_Datatype element) {
@@ -114,12 +176,19 @@ Kernel find_kernel(MPI_Op op, MPI_Datatype element) {
       return integer<std::uint64_t>(op);
     case MPI_BYTE:
       return bitwise<std::uint8_t>(op);
-    case MPI_C_BOOL: case MPI_CXX_BOOL:
+    case MPI_C_BOOL: case MPI_CXX_BOOL: case MPI_LOGICAL1:
       return logical<std::uint8_t>(op);
-    case MPI_LOGICAL:
+    case MPI_LOGICAL2:
+      return logical<std::int16_t>(op);
+    case MPI_LOGICAL: case MPI_LOGICAL4:
       return logical<std::int32_t>(op);
-#ifdef __FLT16_MAX__
-    case MPIX_C_FLOAT16:
+    case MPI_LOGICAL8:
+      return logical<std::int64_t>(op);
+#if defined(__aarch64__)  // where GCC 12 has _Float16 only in C
+    case MPIX_C_FLOAT16: case MPI_REAL2:
+      return real<__fp16>(op);
+#elif defined(__FLT16_MAX__)
+    case MPIX_C_FLOAT16: case MPI_REAL2:
       return real<_Float16>(op);
 #endif
     case MPI_FLOAT: case MPI_REAL: case MPI_REAL4:
@@ -139,24 +208,8 @@ Kernel find_kernel(MPI_Op op, MPI_Datatype element) {
       return algebraic<Complex<long double>>(op);
     case MPI_COMPLEX32:
       return algebraic<Complex<Quadruple>>(op);
-    case MPI_SHORT_INT:
-      return located<short, int>(op);
-    case MPI_2INT: case MPI_2INTEGER:
-      return located<int, int>(op);
-    case MPI_LONG_INT:
-      return located<long, int>(op);
-    case MPI_FLOAT_INT:
-      return located<float, int>(op);
-    case MPI_DOUBLE_INT:
-      return located<double, int>(op);
-    case MPI_LONG_DOUBLE_INT:
-      return located<long double, int>(op);
-    case MPI_2REAL:
-      return located<float, float>(op);
-    case MPI_2DOUBLE_PRECISION:
-      return located<double, double>(op);
     default:
-      return nullptr;
+      return for_pairs(op, element);
   }
   // clang-format on
 }

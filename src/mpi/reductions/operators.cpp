@@ -6,7 +6,9 @@ namespace sluice::mpi {
 namespace {
 
 void reduce_packed(TypedReduction& reduction, const Buffer& in, const Buffer& in_out) {
-  if (!in.layout) return reduction.combine(in.base, in_out.base, in_out.base, in.bytes);
+  if (!in.layout && !in_out.layout) {
+    return reduction.combine(in.base, in_out.base, in_out.base, in.bytes);
+  }
   const std::size_t segment = std::min(in.bytes, reduction.whole_elements(64 * kKiB));
   std::vector<std::byte> left(segment);
   std::vector<std::byte> right(segment);
@@ -60,7 +62,10 @@ SLUICE_MPI_AND_C(Reduce_local,
                      const Buffer in_out = reduction.type().buffer(inoutbuf, count);
                      if (in.bytes == 0) return;
                      if (inbuf == inoutbuf) fail(MPI_ERR_BUFFER, "the two buffers are the same");
-                     if (!reduction.user_function()) return reduce_packed(reduction, in, in_out);
+                     if (!reduction.user_function() || gpu::is_staged(in) ||
+                         gpu::is_staged(in_out)) {
+                       return reduce_packed(reduction, in, in_out);
+                     }
                      (*reduction.user_function())(inbuf, inoutbuf, count, reduction.type());
                    });
                  })

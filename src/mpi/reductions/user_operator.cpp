@@ -11,6 +11,9 @@ void UserFunction::operator()(const void* in, void* in_out, MPI_Count count,
   if (const auto* large = std::get_if<MPI_User_function_c*>(&address)) {
     return (*large)(const_cast<void*>(in), in_out, &count, &handle);
   }
+  if (const auto* own = std::get_if<WithState>(&address)) {
+    return own->function(const_cast<void*>(in), in_out, count, handle, own->state.get());
+  }
   MPI_User_function* const function = std::get<MPI_User_function*>(address);
   constexpr MPI_Count kMostAtOnce = std::numeric_limits<int>::max();
   for (MPI_Count first = 0; first < count; first += kMostAtOnce) {

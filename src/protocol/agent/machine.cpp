@@ -5,6 +5,7 @@
 #include "base/mark.h"
 #include "protocol/agent/flow/inflows.h"
 #include "protocol/agent/flow/outflows.h"
+#include "protocol/agent/lane/lane_keeper.h"
 #include "protocol/agent/lifecycle/lifecycle.h"
 #include "protocol/agent/recovery/recovery.h"
 #include "protocol/agent/status/status_digests.h"
@@ -95,6 +96,9 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
         recovery.on_data(peer, now);
         return inflows.on_data(header.origin, peer, data, body);
       }
+      case RecordKind::kLaneEnd:
+        require_of_peer(lanes.has_value(), "end of a lane on a machine that has none");
+        return lanes->on_end_record(header.origin, body);
       case RecordKind::kCreditRequest: {
         const auto request = take_value<CreditRequestBody>(body);
         // A direct link that is given up will close, and no drain should have to open it again.
@@ -152,14 +156,20 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
   void on_stop() override {
     ranks.set_stopped(true);
     if (broker) broker->begin_drain(ranks.read_clock());
+    if (uses_lanes()) lanes->begin_drain(ranks.read_clock());
   }
   void on_resume() override {
     if (broker) broker->end_drain();
+    if (uses_lanes()) lanes->end_drain(recovery.fence());
     ranks.set_stopped(false);
+    if (uses_lanes()) lanes->on_resumed();
   }
   std::vector<NodeId> undrained_machines() const override {
-    return broker ? broker->undrained_machines() : std::vector<NodeId>();
+    std::vector<NodeId> machines = broker ? broker->undrained_machines() : std::vector<NodeId>();
+    if (uses_lanes()) lanes->add_undrained_machines(machines);
+    return machines;
   }
+  bool uses_lanes() const { return lanes && !lifecycle.has_ended(); }
   void write_links(Time now) override { links.advance(now); }
   Time read_clock() const override { return ranks.read_clock(); }
   void on_recovered(RankId rank) override { ranks.on_recovered(rank); }
@@ -198,6 +208,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
   StatusDigests digests;
   StatusPoll status_poll;
   std::optional<ConnectionBroker> broker;
+  std::optional<LaneKeeper> lanes;
   std::unique_ptr<JobSnapshot> snapshot;
   bool deadlock_is_proved = false;
 };
@@ -218,11 +229,25 @@ ConnectionBroker& Machine::open_broker(RankSockets& sockets) {
   return broker;
 }
 
+void Machine::open_lanes(const LaneMemory& memory, LaneWire& wire, LaneSockets& sockets) {
+  Parts& parts = *parts_;
+  const LaneKeeper::Context context{
+      parts.config.job.shape, parts.config.self, parts.grid,    parts.links,
+      parts.broker.value(),   parts.outflows,    parts.inflows, parts.ranks};
+  parts.broker->make_lanes_for(parts.lanes.emplace(context, memory, wire, sockets));
+}
+bool Machine::has_damaged_lane() const { return parts_->lanes && parts_->lanes->is_damaged(); }
+RankCounters Machine::lane_counters() const {
+  return parts_->lanes ? parts_->lanes->counters() : RankCounters{};
+}
+
 bool Machine::accepts_from(RankId rank) const {
-  return parts_->outflows.accepts_from(rank) && !parts_->lifecycle.has_ended();
+  const bool is_needed = parts_->lanes && parts_->lanes->needs_outbox_of(rank);
+  return (is_needed || parts_->outflows.accepts_from(rank)) && !parts_->lifecycle.has_ended();
 }
 void Machine::submit(const PacketHeader& header, ConstBytes payload) {
   parts_->outflows.submit(header, payload);
+  if (parts_->lanes) parts_->lanes->on_submitted(header);
 }
 
 void Machine::on_overflow(RankId rank, Time rejected_at) {
@@ -234,8 +259,8 @@ void Machine::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_vi
                              bool was_killed) {
   parts_->lifecycle.on_rank_exited(rank, exit_code, how, now, was_killed);
 }
-void Machine::fail(std::string_view what, std::int32_t exit_code, Time now) {
-  parts_->lifecycle.fail(what, exit_code, now);
+void Machine::fail(std::string_view what, std::int32_t exit_code, Time now, Blame blame) {
+  parts_->lifecycle.fail(what, exit_code, now, blame);
 }
 
 void Machine::begin_termination() { parts_->lifecycle.begin_termination(parts_->config.self); }
@@ -245,6 +270,8 @@ void Machine::advance(Time now) {
   Parts& parts = *parts_;
   parts.lifecycle.watch_self(now);
   if (parts.broker) parts.broker->advance(now);
+  if (parts.lanes && parts.lifecycle.stage() > Stage::kFinalize) parts.lanes->on_job_finalized();
+  if (parts.uses_lanes()) parts.lanes->advance(now);
   // Resuming writes to the links, which may find one of them lost.
   if (!parts.lifecycle.has_ended()) parts.recovery.advance(now);
   if (!parts.lifecycle.has_ended()) {
@@ -254,8 +281,9 @@ void Machine::advance(Time now) {
     });
     parts.inflows.advance(now);
     // Credit given now would be spent ahead of the stop, or ahead of the resume, and delay them.
-    if (!parts.recovery.is_stopped()) parts.inflows.give_credit(now);
+    if (!parts.recovery.is_stopped()) parts.inflows.give_credit(now, parts.recovery.epochs_ended());
     parts.outflows.advance();
+    if (parts.lanes) parts.lanes->on_flows_advanced();
     parts.observe(now);
   }
   parts.lifecycle.advance(parts.recovery.is_idle(), now);
@@ -269,7 +297,8 @@ Time Machine::deadline() const {
                    parts_->lifecycle.has_ended()
                        ? kNever
                        : std::min({parts_->recovery.deadline(), parts_->inflows.deadline(),
-                                   parts_->status_poll.deadline()})});
+                                   parts_->status_poll.deadline(),
+                                   parts_->lanes ? parts_->lanes->deadline() : kNever})});
 }
 
 void Machine::hold_end() { parts_->lifecycle.hold_end(); }
@@ -277,8 +306,8 @@ bool Machine::awaits_only_release() const { return parts_->lifecycle.awaits_only
 void Machine::release_end() { parts_->lifecycle.release_end(); }
 
 const std::optional<JobFailure>& Machine::failure() const { return parts_->lifecycle.failure(); }
-const std::optional<JobFailure>& Machine::deputys_failure() const {
-  return parts_->lifecycle.deputys_failure();
+const std::optional<JobFailure>& Machine::other_speakers_failure() const {
+  return parts_->lifecycle.other_speakers_failure();
 }
 bool Machine::owes_news() const { return parts_->lifecycle.owes_news(); }
 std::optional<std::int32_t> Machine::exit_code() const { return parts_->lifecycle.exit_code(); }
@@ -296,6 +325,8 @@ const PoolHistory& Machine::pool_history() const { return parts_->digests.histor
 StartProgress Machine::start_progress(Time now) const {
   return parts_->digests.start_progress(now);
 }
+
+bool Machine::has_all_links() const { return parts_->lifecycle.stage() > Stage::kStart; }
 
 void Machine::poll_status(Time now) {
   if (!has_ended()) parts_->status_poll.begin(now);

@@ -26,6 +26,7 @@
 #include "protocol/agent/base/local_ranks.h"
 #include "protocol/agent/connection/connection_broker.h"
 #include "protocol/agent/flow/credit_limits.h"
+#include "protocol/agent/lane/lane_sockets.h"
 #include "protocol/agent/link/link_set.h"
 #include "protocol/agent/recovery/recovery_limits.h"
 #include "protocol/agent/recovery/recovery_log.h"
@@ -34,6 +35,7 @@
 #include "protocol/agent/status/start_progress.h"
 #include "protocol/common/job_settings.h"
 #include "protocol/common/start_timeout.h"
+#include "protocol/lane/lane_memory.h"
 
 namespace sluice {
 
@@ -72,6 +74,10 @@ class Machine {
   // From now on the machine makes TCP connections for its ranks, and the result takes their
   // requests. Call it at most once. `sockets` must stay valid for as long as the Machine is used.
   ConnectionBroker& open_broker(RankSockets& sockets);
+  // The same for lanes, after that. If their memory turns out damaged, the owner must fail the job.
+  void open_lanes(const LaneMemory& memory, LaneWire& wire, LaneSockets& sockets);
+  bool has_damaged_lane() const;
+  RankCounters lane_counters() const;  // for LocalRanks::totals()
 
   // These take a packet from a rank here to one on another machine. Ask before each submit(), since
   // the answer can change with any call. A packet that is not accepted stays in its rank's outbox,
@@ -89,7 +95,7 @@ class Machine {
   void on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now,
                       bool was_killed = false);
   // Ends the job. `what` is completed with this machine's name and the time.
-  void fail(std::string_view what, std::int32_t exit_code, Time now);
+  void fail(std::string_view what, std::int32_t exit_code, Time now, Blame blame = {});
 
   // Tells every machine that the job has been asked to end soon, as at a scheduler's time limit.
   // Messages keep flowing, and what to do about it is the owner's business.
@@ -107,9 +113,9 @@ class Machine {
   void release_end();
 
   const std::optional<JobFailure>& failure() const;
-  // At machine 0: the failure that machine 1 holds, once it has been heard of. Machine 1 tells the
-  // user in machine 0's place if that one is to blame, and the two may disagree about that.
-  const std::optional<JobFailure>& deputys_failure() const;
+  // The failure that machine 0 has heard from its deputy, or the deputy from machine 0. One of the
+  // two tells the user, and they may disagree about which.
+  const std::optional<JobFailure>& other_speakers_failure() const;
   // The job has failed, and a neighbour that may be alive has yet to be told. If this machine left
   // now, that one would have to wait out its silence. It lasts for 10.9 s of running time at most.
   bool owes_news() const;
@@ -126,6 +132,7 @@ class Machine {
   const PoolHistory& pool_history() const;
   // At machine 0 it covers all that it can hear from. It names no waits once the job runs.
   StartProgress start_progress(Time now) const;
+  bool has_all_links() const;  // every machine has, and this one knows it
 
   // Asks every machine for its status afresh. Unless the job ends or this is called again first, a
   // snapshot follows within 1.2 s.

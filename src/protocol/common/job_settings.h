@@ -64,7 +64,7 @@ struct JobSettings {
   // to measure. It is not the default because a lost machine is then noticed as much later, or
   // never. Raise it for debugging. See journal/silence-limit.md.
   SilenceLimit silence_limit{};
-  bool shortcuts = true;  // small messages may go from rank to rank by UDP
+  bool lanes = true;  // ranks may move their machine's packets; see lane/lane_memory.h
   BulkTransport bulk{};
 
   bool operator==(const JobSettings&) const = default;

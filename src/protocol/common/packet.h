@@ -13,8 +13,8 @@ inline constexpr std::size_t kMaxPayload = 64 * kKiB;
 enum class PacketKind : std::uint8_t {
   // From a channel's sender.
   kMessage,      // an eager message, or with kRendezvous a request-to-send
-  kGrantEnd,     // ends the reply to a grant: slots still needed (amount), and by the oldest (id)
-  kBacklogSize,  // the same two figures, when a take or a cancel has changed the oldest
+  kGrantEnd,     // ends a grant: slots still needed (amount), and the oldest's slots (id) and tag
+  kBacklogSize,  // the same figures, when a take or a cancel has changed the oldest
   kOffer,        // answers a query with the earliest held message that fits
   kNoMatch,      // answers a query: nothing fits, nor has the `id` tags below or `amount` above
   kNewSend,      // sends were added since a kNoMatch: just one (context, tag) if kOneSend
@@ -24,14 +24,12 @@ enum class PacketKind : std::uint8_t {
   // From a channel's receiver.
   kAck,
   kReject,       // transmission `ack` and all behind it were refused; the channel is held
-  kGrant,        // `amount` slots are reserved for the oldest held messages, or one envelope
+  kGrant,        // `amount` slots await the oldest messages (at most `id`, unless 0) or envelope
   kQuery,        // which is the earliest held message that fits (context, tag)?
   kTake,         // message `id` is matched and leaves the backlog
   kClearToSend,  // send message `id` up to byte `amount`, from the offset in the payload, if any
   kRecall,       // a path for large messages has opened: break off the chunks that were pulled
   kCancelAck,    // message `id` is forgotten here; `amount` is a CancelOutcome
-  // Between shortcuts; no endpoint sees it.
-  kShortcutSetup,  // send datagrams to port `id`, and leave at most `amount` bytes unread there
   // For a piece of a large message that is read by RDMA. Its receiver numbers it, in `amount`.
   kExpose,   // from the receiver: register and tag the part of message `id` that the payload names
   kExposed,  // from the sender: where to read it, and its tag; or with no payload, a refusal
@@ -52,6 +50,7 @@ enum PacketFlag : std::uint8_t {
   kWantsAck = 1 << 4,    // the sender's program is waiting; if granted or offered, no ack is needed
   kWithData = 1 << 5,    // query: include an eager message's data; offer, take: it was included
   kOneSend = 1 << 6,     // new-send notice: of this send only, and the next will be reported too
+  kOneTag = kOneSend,    // grant: it ends before the first message with another tag
   kLate = 1 << 7,  // it was fenced, and has arrived after the recovery that should have drained it
 };
 
@@ -76,7 +75,7 @@ struct PacketHeader {
   PacketKind kind = PacketKind::kAck;
   std::uint8_t flags = 0;
   Urgency urgency = Urgency::kNormal;
-  std::uint8_t repeat = 0;  // not 0 if it may also have come as a datagram; see arrivals.h
+  std::uint8_t unused = 0;
   RankId source = 0;
   RankId destination = 0;
   ContextId context = 0;

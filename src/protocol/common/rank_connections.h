@@ -36,6 +36,8 @@ class RankConnections {
   struct Outlook {
     bool can_go_on = false;   // it stopped only to let other work have a turn
     bool is_waiting = false;  // the program is likely to be waiting for one of the connections
+    bool next_send_needs_news = false;  // it may find no room, unless the sockets are read first
+    Time wake_at = kNever;  // the rank is woken by then, as if a socket had become ready
   };
 
   virtual ~RankConnections() = default;
@@ -53,6 +55,10 @@ class RankConnections {
   // while the job is stopped. The bytes that are read have not been authenticated.
   virtual std::optional<std::size_t> read(ConnectionId id, std::span<const Bytes> pieces) = 0;
   virtual std::optional<std::size_t> write(ConnectionId id, std::span<const ConstBytes> pieces) = 0;
+  // Of the bytes that write() has taken, those that the other machine has not confirmed.
+  virtual std::uint64_t bytes_unacknowledged(ConnectionId id) = 0;
+  // With no queue on the way.
+  virtual Duration least_round_trip(ConnectionId id) = 0;
   // Also for one that was lost. Bytes that have yet to arrive are dropped.
   virtual void close(ConnectionId id) = 0;
 

@@ -23,8 +23,8 @@ struct RankCounters {
   std::uint64_t bulk_bytes_by_libfabric = 0;
   std::uint64_t libfabric_fallbacks = 0;    // messages whose reading was given up
   std::uint64_t bulk_connections_lost = 0;  // in the middle of a message
-  std::uint64_t shortcut_packets = 0;       // sent as datagrams
-  std::uint64_t shortcut_repeats = 0;       // of those, sent again through the agents
+  std::uint64_t lane_packets = 0;           // that this process has delivered from lanes
+  std::uint64_t lanes_closed = 0;           // counted by the agents at both ends
 
   void merge(const RankCounters& other) {
     messages_delivered += other.messages_delivered;
@@ -33,8 +33,8 @@ struct RankCounters {
     messages_rejected += other.messages_rejected;
     bytes_resent += other.bytes_resent;
     overflow_episodes += other.overflow_episodes;
-    shortcut_packets += other.shortcut_packets;
-    shortcut_repeats += other.shortcut_repeats;
+    lane_packets += other.lane_packets;
+    lanes_closed += other.lanes_closed;
     held_ns = std::max(held_ns, other.held_ns);
     pool_peak_bytes = std::max(pool_peak_bytes, other.pool_peak_bytes);
     pool_wanted_bytes = std::max(pool_wanted_bytes, other.pool_wanted_bytes);

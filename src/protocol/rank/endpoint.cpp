@@ -10,7 +10,8 @@ namespace sluice {
 
 struct Endpoint::Parts final : BulkPath::Owner {
   Parts(const EndpointConfig& config, Port& port)
-      : ranks(config.ranks),
+      : self(config.self),
+        ranks(config.ranks),
         on_out_of_memory(config.on_out_of_memory),
         channels(config, port),
         sender(config, port, channels, paths),
@@ -20,6 +21,7 @@ struct Endpoint::Parts final : BulkPath::Owner {
     auto tcp = std::make_unique<TcpPath>(config.bulk, config.max_payload, port, *config.connections,
                                          *this, path_counters);
     if (!config.rdma.device) {
+      if (config.bulk.push_window_bytes > 0) paths.push_on(*tcp);
       paths.add(std::move(tcp));
       return;
     }
@@ -35,7 +37,15 @@ struct Endpoint::Parts final : BulkPath::Owner {
   SendRequest* find_exposed(RankId peer, std::uint32_t id) override {
     return sender.kept().find_exposed(peer, id);
   }
-  void on_fetched(SendRequest& send) override { sender.on_fetched(send); }
+  void on_fetched(RankId peer, std::uint32_t id) override { sender.on_fetched(peer, id); }
+  Pusher::Admission on_pushed(const PushedEnvelope& pushed) override {
+    return receiver.on_pushed(pushed);
+  }
+  void announce_pushes(RankId peer) override { sender.announce_pushes(peer); }
+  void on_finished_by_sender(RankId peer, std::uint32_t id) override {
+    receiver.on_finished_by_sender(peer, id);
+  }
+  bool is_kept(RankId peer, std::uint32_t id) override { return sender.kept().find(peer, id); }
   bool send_packet(const PacketHeader& header, ConstBytes payload) override {
     return channels.send(channels.get(header.destination, lane_of(header.context)), header,
                          payload.size(),
@@ -53,6 +63,7 @@ struct Endpoint::Parts final : BulkPath::Owner {
   }
   void on_packet(const PacketHeader& header, ConstBytes payload);
 
+  RankId self;
   std::int32_t ranks;
   std::function<void()> on_out_of_memory;
   Channels channels;
@@ -64,6 +75,7 @@ struct Endpoint::Parts final : BulkPath::Owner {
   std::uint64_t bytes_sent = 0;
   std::uint64_t packets_received = 0;
   RankId last_probed = kNobody;
+  bool has_sent_to_self = false;  // pump() reports it, since another thread may await that receive
 };
 
 Endpoint::Endpoint(const EndpointConfig& config, Port& port)
@@ -84,7 +96,13 @@ void Endpoint::prepare_claim() { parts_->receiver.prepare_claim(); }
 void Endpoint::start(SendRequest& send) {
   parts_->bytes_sent += send.data.bytes;
   if (lane_of(send.context) == Lane::kCollective) parts_->receiver.on_collective();
-  parts_->in_full([&] { parts_->sender.start(send); });
+  parts_->in_full([&] {
+    if (send.destination == parts_->self && parts_->receiver.take_from_self(send)) {
+      parts_->has_sent_to_self = true;
+    } else {
+      parts_->sender.start(send);
+    }
+  });
 }
 void Endpoint::start(ReceiveRequest& receive) {
   parts_->in_full([&] { parts_->receiver.start(receive); });
@@ -117,10 +135,6 @@ void Endpoint::finalize() {
 }
 bool Endpoint::may_end() const { return !parts_->sender.awaits_last_flush(); }
 
-bool Endpoint::has_shortcut_for(RankId destination, std::size_t bytes) const {
-  return parts_->channels.port().has_shortcut_for(destination, bytes);
-}
-
 std::optional<Envelope> Endpoint::probe(const Pattern& pattern, WaitMode wait_mode) {
   parts_->last_probed = pattern.source;
   return parts_->in_full([&] { return parts_->receiver.probe(pattern, wait_mode); });
@@ -136,6 +150,8 @@ void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
 
 void Endpoint::Parts::on_packet(const PacketHeader& header, ConstBytes payload) {
   require_of_peer(header.source >= 0 && header.source < ranks, "packet from no rank");
+  if (channels.is_time_to_retire())
+    channels.retire_idle([&](Channel& idle) { sender.on_retiring(idle); });
   Channel& channel =
       channels.get(header.source, header.has(kCollectiveLane) ? Lane::kCollective : Lane::kProgram);
   ++packets_received;
@@ -147,7 +163,7 @@ void Endpoint::Parts::on_packet(const PacketHeader& header, ConstBytes payload) 
       sender.on_reject(channel);
       break;
     case PacketKind::kGrant:
-      sender.on_grant(channel, {header.amount, header.has(kRendezvous)});
+      sender.on_grant(channel, grant_in(header));
       break;
     case PacketKind::kQuery:
       sender.on_query(channel,
@@ -195,6 +211,7 @@ bool Endpoint::send_what_is_due() {
   Parts& parts = *parts_;
   const std::uint64_t sent_before = parts.channels.packets_sent();
   bool progressed = parts.receiver.plan();
+  progressed |= std::exchange(parts.has_sent_to_self, false);
   progressed |= parts.paths.advance();
   parts.channels.with_output().serve([&](Channel& channel) {
     using enum Channels::OutputQueue::Sent;
@@ -208,6 +225,11 @@ bool Endpoint::send_what_is_due() {
 
 bool Endpoint::has_output() const { return !parts_->channels.with_output().empty(); }
 
+bool Endpoint::is_at_rest() const {
+  return !has_output() && !parts_->has_sent_to_self && parts_->receiver.has_nothing_to_plan() &&
+         !parts_->sender.kept().has_waiting();
+}
+
 Time Endpoint::deadline() const {
   return std::min(parts_->receiver.deadline(), parts_->paths.deadline());
 }
@@ -216,6 +238,8 @@ PoolPressure Endpoint::pressure(bool program_is_away) const {
   return parts_->receiver.pressure(program_is_away);
 }
 
+std::uint64_t Endpoint::messages_delivered() const { return parts_->receiver.messages_delivered(); }
+
 RankCounters Endpoint::counters() const {
   RankCounters counters = parts_->receiver.counters();
   counters.send_copy_peak_bytes = parts_->sender.kept().peak_bytes();
@@ -223,6 +247,8 @@ RankCounters Endpoint::counters() const {
   counters.bytes_sent = parts_->bytes_sent;
   return counters;
 }
+
+void Endpoint::note_awaited(RankId peer) { parts_->last_probed = peer; }
 
 EndpointStatus Endpoint::status(bool with_peers) const {
   EndpointStatus status{.packets_sent = parts_->channels.packets_sent(),

@@ -72,7 +72,6 @@ class Endpoint {
   void finalize();
   bool may_end() const;
   // As in Port.
-  bool has_shortcut_for(RankId destination, std::size_t bytes) const;
 
   // What a receive would get now. Repeated calls come to see messages that senders still hold.
   // A caller that waits must repeat the call until it succeeds, but may sleep in between.
@@ -90,11 +89,16 @@ class Endpoint {
   // Throws ProtocolViolation.
   bool pump();
   bool has_output() const;
+  // Whether pump() has nothing to do, apart from the paths for large messages between machines.
+  bool is_at_rest() const;
   // When pump() is due even if nothing has arrived, so that a frozen sender is not waited for.
   Time deadline() const;
   PoolPressure pressure(bool program_is_away) const;
 
   RankCounters counters() const;
+  std::uint64_t messages_delivered() const;  // one of those, quickly
+  // For status(): the program waits for a lock at this rank.
+  void note_awaited(RankId peer);
   // Finding the peers takes a walk over all channels.
   EndpointStatus status(bool with_peers) const;
   // The most that the pool has held since this was last called.

@@ -12,7 +12,7 @@ namespace sluice {
 
 AgentLine::State AgentLine::state() const {
   char last_word = 0;
-  const ssize_t bytes = recv(socket_.get(), &last_word, 1, MSG_PEEK | MSG_DONTWAIT);
+  const ssize_t bytes = recv(descriptor(), &last_word, 1, MSG_PEEK | MSG_DONTWAIT);
   // A line that the program has closed says nothing about the agent.
   if (bytes < 0 && (errno == EAGAIN || errno == EBADF)) return State::kOpen;
   return last_word == pmi::kFarewell ? State::kFinished : State::kBroken;
@@ -25,8 +25,8 @@ void AgentLine::kill_agent() const {
 
 AgentLine::State AgentLine::take_leave(Duration timeout) const {
   if (state() == State::kBroken) std::this_thread::sleep_for(timeout);
-  shutdown(socket_.get(), SHUT_WR);
-  pollfd hang_up{.fd = socket_.get()};
+  shutdown(descriptor(), SHUT_WR);
+  pollfd hang_up{.fd = descriptor()};
   poll(&hang_up, 1, static_cast<int>(timeout / std::chrono::milliseconds(1)));
   return state();
 }

@@ -13,7 +13,7 @@ class AgentLine {
 
   AgentLine(os::FileDescriptor socket, pid_t agent) : socket_(std::move(socket)), agent_(agent) {}
 
-  int descriptor() const { return socket_.get(); }
+  int descriptor() const { return socket_.get_if_intact(); }
   State state() const;
   // Nobody else would end an agent that has stopped.
   void kill_agent() const;

@@ -11,6 +11,7 @@
 #include "os/ancestors.h"
 #include "os/clock.h"
 #include "os/output_pipes.h"
+#include "rank/hosted/death_notice.h"
 
 namespace sluice {
 namespace {
@@ -23,7 +24,8 @@ std::atomic<Time> dies_at = kNever;
 bool is_handled(int signal) {
   struct sigaction action {};
   sigaction(signal, nullptr, &action);
-  return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN;
+  return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN &&
+         !only_ignores_death_notices(action);
 }
 
 bool may_be_writing_a_checkpoint() {

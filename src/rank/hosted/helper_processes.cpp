@@ -17,6 +17,7 @@
 #include "os/argument_list.h"
 #include "os/resource_limits.h"
 #include "pmi/meeting.h"
+#include "rank/output_streams.h"
 
 namespace sluice {
 namespace {
@@ -74,10 +75,17 @@ os::FileDescriptor start_helper(const char* command, int socket_type,
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (const int source = stream_to_lend(stream); source != stream)
+      posix_spawn_file_actions_adddup2(&actions, source, stream);
+  }
   posix_spawn_file_actions_adddup2(&actions, theirs.get(), pmi::kFirstRankSocket);
-  if (lent) posix_spawn_file_actions_adddup2(&actions, lent.get(), pmi::kLentLauncherSocket);
-  posix_spawn_file_actions_addclosefrom_np(
-      &actions, (lent ? pmi::kLentLauncherSocket : pmi::kFirstRankSocket) + 1);
+  // The helper itself closes all higher descriptors.
+  if (lent) {
+    posix_spawn_file_actions_adddup2(&actions, lent.get(), pmi::kLentLauncherSocket);
+  } else {
+    posix_spawn_file_actions_addclose(&actions, pmi::kLentLauncherSocket);
+  }
   pid_t child = 0;
   const int error =
       posix_spawn(&child, path.c_str(), &actions, nullptr, os::pointers_to(arguments).data(),
@@ -91,13 +99,11 @@ os::FileDescriptor start_helper(const char* command, int socket_type,
 
 }  // namespace
 
-os::FileDescriptor start_agent(const pmi::Client& launcher, const std::string& mapping,
-                               bool is_wrapped) {
+os::FileDescriptor start_agent(const pmi::Client& launcher, const std::string& mapping) {
   std::vector<std::string> variables = launcher.environment();
   variables.insert(variables.end(),
                    {fmt::format("{}={}", pmi::kSocketVariable, pmi::kLentLauncherSocket),
                     fmt::format("{}={}", pmi::kMappingVariable, mapping),
-                    fmt::format("{}={:d}", pmi::kWrappedVariable, is_wrapped),
                     fmt::format("{}={}", pmi::kProgramVariable, program_invocation_name)});
   return start_helper(pmi::kAgentCommand, SOCK_SEQPACKET, variables, launcher.socket());
 }

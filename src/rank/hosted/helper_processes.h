@@ -10,8 +10,7 @@
 namespace sluice {
 
 // Returns a socket to the agent, which talks to the launcher in our place until it answers on that.
-os::FileDescriptor start_agent(const pmi::Client& launcher, const std::string& mapping,
-                               bool is_wrapped);
+os::FileDescriptor start_agent(const pmi::Client& launcher, const std::string& mapping);
 
 // Returns a socket on which the bridge serves PMI-1.
 os::FileDescriptor start_pmix_bridge();

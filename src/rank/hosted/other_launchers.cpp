@@ -14,6 +14,7 @@
 #include "pmi/mapping.h"
 #include "pmi/meeting.h"
 #include "pmi/placement.h"
+#include "rank/hosted/death_notice.h"
 #include "rank/hosted/helper_processes.h"
 #include "rank/hosted/pmix_claim.h"
 #include "rank/hosted/pmix_launcher.h"
@@ -63,15 +64,8 @@ void refuse_unknown_protocols() {
 [[noreturn]] void refuse_nested_launcher() {
   throw std::runtime_error(
       "the program's launcher runs inside another job, and serves neither PMI_FD nor PMIx; use "
-      "srun --mpi=pmi2 or --mpi=pmix, MPICH's mpiexec without -pmi-port, or `sluice run`");
-}
-
-// An mpiexec that serves our socket has opened it after its own, and so with a higher number. That
-// order may show only in each host's first task, so the refusal must end the whole job.
-void refuse_hidden_pmi_port(pmi::Client& launcher) {
-  if (!is_below_a_hidden_pmi_port(0)) return;
-  const bool is_mpiexec = launcher.space().starts_with("kvs_");
-  if (!is_mpiexec || is_below_a_hidden_pmi_port(launcher.socket())) refuse_nested_launcher();
+      "srun --mpi=pmi2 or --mpi=pmix, MPICH's mpiexec without -pmi-port, or `sluice run`; if "
+      "PMI_PORT is that of an outer launcher, unset it");
 }
 
 // An error is reported by the rank that meets it.
@@ -99,8 +93,8 @@ os::FileDescriptor call_agent(pmi::Client& launcher, const pmi::Placement& place
 }
 
 os::FileDescriptor start_and_watch_agent(pmi::Client& launcher, const std::string& mapping,
-                                         NodeId node, bool is_wrapped) {
-  os::FileDescriptor socket = start_agent(launcher, mapping, is_wrapped);
+                                         NodeId node) {
+  os::FileDescriptor socket = start_agent(launcher, mapping);
   dismiss_sentinel();
   pid_t agent = 0;
   if (recv(socket.get(), &agent, sizeof agent, MSG_DONTWAIT) == sizeof agent) {
@@ -112,7 +106,6 @@ os::FileDescriptor start_and_watch_agent(pmi::Client& launcher, const std::strin
 Admission meet_agent(pmi::Client& launcher) {
   launcher.init();
   tell_sentinel_of_call_to_launcher();
-  refuse_hidden_pmi_port(launcher);
   launcher.watch().expect_all_tasks();
   pmi::application_number = launcher.application();
   const std::string mapping = pmi::find_mapping(launcher);
@@ -124,12 +117,12 @@ Admission meet_agent(pmi::Client& launcher) {
   const Time deadline = os::now() + pmi::arrival_timeout() + 3 * pmi::start_timeout(shape.nodes) +
                         std::chrono::seconds(5);
   const bool is_first = id == shape.first_rank(node);
-  const bool is_wrapped = launcher.process() == 0 || getppid() != launcher.process();
-  os::FileDescriptor socket = is_first ? start_and_watch_agent(launcher, mapping, node, is_wrapped)
+  os::FileDescriptor socket = is_first ? start_and_watch_agent(launcher, mapping, node)
                                        : call_agent(launcher, placement, node);
   // The program may have started a timer already, whose signals interrupt any call that waits.
   TEMP_FAILURE_RETRY(send(socket.get(), &id, sizeof id, MSG_NOSIGNAL));
   os::send_descriptors(socket.get(), output_streams(launcher.process()));
+  release_first_streams();
 
   std::vector<os::FileDescriptor> given;
   if (launcher.watch().wait_for_input(socket.get(), deadline)) {
@@ -143,9 +136,9 @@ Admission meet_agent(pmi::Client& launcher) {
   if (std::ranges::is_sorted(placement.ids)) placement.ids = std::vector<RankId>();
   const pid_t launchers_process = launcher.process();
   // From here on the agents end the job if a rank dies. Were the launcher still watching, it would
-  // kill the survivors before they had their errors. A connection that the agent keeps stays open
+  // kill the survivors before they had their errors. The connection that the agent keeps stays open
   // here too, so that the agent's death does not have that effect.
-  if (!is_first || !is_wrapped) launcher.finalize();
+  if (!is_first) launcher.finalize();
   return {.id = id,
           .segment = std::move(given[0]),
           .agent_bell = std::move(given[1]),
@@ -169,6 +162,7 @@ std::optional<Admission> join_other_launcher(Launcher nearest) {
       speaks_pmi ? pmi::Client() : pmi::Client(start_pmix_bridge(), find_pmix_launcher());
   try {
     const Dismissal before_any_refusal;
+    if (speaks_pmi && !pmi::is_srun(launcher)) ignore_death_notices_from(launcher.process());
     return meet_agent(launcher);
   } catch (const pmi::ProcessLost& loss) {
     pmi::refuse_job(launcher, loss);

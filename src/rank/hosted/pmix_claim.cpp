@@ -32,13 +32,16 @@ std::size_t hash_of_task() {
 }
 
 // The claim is an empty file in the launcher's folder, which the launcher removes with the job.
-// False also if there is no such folder: in one that all can write to, anybody could make the file.
-bool was_folder_claimed_before() {
+// There is none without such a folder: in one that all can write to, anybody could make the file.
+std::string path_of_claim() {
   const char* const folder = std::getenv("PMIX_SERVER_TMPDIR");
   struct stat status {};
-  if (!folder || stat(folder, &status) != 0 || (status.st_mode & S_IWOTH) != 0) return false;
-  const std::string path = fmt::format("{}/sluice-{:x}", folder, hash_of_task());
-  const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR);
+  if (!folder || stat(folder, &status) != 0 || (status.st_mode & S_IWOTH) != 0) return "";
+  return fmt::format("{}/sluice-{:x}", folder, hash_of_task());
+}
+
+bool was_folder_claimed_before() {
+  const int file = open(path_of_claim().c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR);
   if (file < 0) return errno == EEXIST;
   close(file);
   return false;
@@ -46,8 +49,10 @@ bool was_folder_claimed_before() {
 
 // Not every program can reach that folder. So the claim is also left with the task's scripts above
 // us, in their limit on file locks, which Linux does not enforce. It is a huge number.
+rlim_t limit_of_claim() { return hash_of_task() >> 2 | rlim_t{1} << 61; }
+
 bool were_scripts_claimed_before() {
-  const rlim_t claim = hash_of_task() >> 2 | rlim_t{1} << 61;
+  const rlim_t claim = limit_of_claim();
   const pid_t launcher = find_pmix_launcher();
   for (const pid_t script : os::ancestors_of(getpid())) {
     rlimit locks{};
@@ -60,11 +65,16 @@ bool were_scripts_claimed_before() {
 
 }  // namespace
 
+bool is_pmix_task_claimed() {
+  rlimit locks{};  // inherited from those scripts
+  return access(path_of_claim().c_str(), F_OK) == 0 ||
+         (getrlimit(RLIMIT_LOCKS, &locks) == 0 && locks.rlim_cur == limit_of_claim());
+}
+
 void claim_pmix_task() {
-  if (is_only_task()) return;
-  if (!was_folder_claimed_before() && !were_scripts_claimed_before() &&
-      !os::is_tool_of_a_rank(find_pmix_launcher()))
-    return;
+  const bool is_taken = was_folder_claimed_before() || were_scripts_claimed_before() ||
+                        os::is_tool_of_a_rank(find_pmix_launcher());
+  if (!is_taken || is_only_task()) return;
   throw std::runtime_error(
       "each task can run one MPI program only; use one mpirun or srun for each");
 }

@@ -7,5 +7,6 @@ namespace sluice {
 // Throws std::runtime_error with a line for the user if another MPI program of this task has been
 // here. Call it before the launcher hears from us, so that the first one's job is left alone.
 void claim_pmix_task();
+bool is_pmix_task_claimed();
 
 }  // namespace sluice

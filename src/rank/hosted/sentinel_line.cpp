@@ -12,8 +12,10 @@
 #include "pmi/meeting.h"
 #include "rank/hosted/helper_processes.h"
 #include "rank/hosted/linkage.h"
+#include "rank/hosted/pmix_claim.h"
 #include "rank/hosted/pmix_launcher.h"
 #include "rank/nearest_launcher.h"
+#include "rank/output_streams.h"
 
 namespace sluice {
 namespace {
@@ -24,7 +26,8 @@ constinit pid_t watched = 0;  // a forked child has the line too
 
 void tell(std::initializer_list<char> words) {
   if (!line) return;
-  TEMP_FAILURE_RETRY(send(line->get(), words.begin(), words.size(), MSG_NOSIGNAL | MSG_DONTWAIT));
+  TEMP_FAILURE_RETRY(
+      send(line->get_if_intact(), words.begin(), words.size(), MSG_NOSIGNAL | MSG_DONTWAIT));
 }
 
 // Before Linux 6.15 the sentinel cannot read the code once our parent has collected us.
@@ -48,9 +51,11 @@ bool is_only_preloaded() {
   const pid_t launcher = socket ? os::peer_of(*socket).pid : find_pmix_launcher();
   // A tool has the launcher's variables too, and may stop or fail as it likes.
   if (os::task_of(getpid(), launcher) == 0 || os::is_tool_of_a_rank(launcher)) return;
-  if (socket && os::wait_for_input(*socket, os::now())) return;  // the task's MPI program is over
+  // So may one that follows the task's MPI program.
+  if (socket ? os::wait_for_input(*socket, os::now()) : is_pmix_task_claimed()) return;
   line = new os::KeptDescriptor(start_sentinel(launcher, socket));
   watched = getpid();
+  keep_first_streams();
   on_exit(tell_exit_code, nullptr);
 } catch (const std::exception&) {  // MPI_Init will meet the same trouble, and can report it
   return;

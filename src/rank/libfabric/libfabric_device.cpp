@@ -8,7 +8,6 @@
 #include <sys/timerfd.h>
 
 #include "base/quantity.h"
-#include "protocol/common/crypto/one_time_tags.h"
 
 namespace sluice::libfabric {
 namespace {
@@ -35,7 +34,7 @@ os::SocketAddress link_address(const Attachment& attachment) {
   const shm::MachineFacts& facts = attachment.facts();
   os::SocketAddress own{.v4 = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}}};
   if (facts.job.shape.nodes == 1) return own;
-  const os::SocketAddress other = attachment.segment().addresses()[facts.node == 0 ? 1 : 0];
+  const os::SocketAddress other = facts.another_agent;
   const os::FileDescriptor probe(socket(other.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   socklen_t length = sizeof own;
   if (connect(probe.get(), &other.any, other.length()) == 0)
@@ -57,17 +56,6 @@ void require_registered(int result) {
 }
 
 }  // namespace
-
-std::unique_ptr<LibfabricDevice> LibfabricDevice::open_if_wanted(const Attachment& attachment) {
-  if (!attachment.facts().job.bulk.uses_libfabric) return nullptr;
-  if (!link::can_make_tags()) {
-    throw Unusable(
-        "needs the GMAC of OpenSSL's libcrypto to check reads; install that library and let it "
-        "offer GMAC, or use --bulk tcp");
-  }
-  const ProgramsHandlers handlers;
-  return std::make_unique<LibfabricDevice>(attachment);
-}
 
 LibfabricDevice::LibfabricDevice(const Attachment& attachment)
     : attachment_(attachment),
@@ -114,7 +102,7 @@ void LibfabricDevice::try_exposing_the_most() {
 // The provider's descriptors are in the program's table. If the program has closed ours, it has
 // probably closed those too, and the provider would use whatever files have their numbers by now.
 bool LibfabricDevice::is_usable() {
-  if (!is_shut_down_ && epoll_.get() < 0) {
+  if (!is_shut_down_ && !epoll_.is_intact()) {
     is_shut_down_ = true;
     abandoned_endpoints().push_back(std::move(serving_));
     abandoned_endpoints().push_back(std::move(reading_));
@@ -132,6 +120,7 @@ void LibfabricDevice::close(std::unique_ptr<RdmEndpoint>& endpoint) {
   if (!is_usable() || !endpoint) return;
   // A child of the program may hold a copy, which would keep it in the set.
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, endpoint->descriptor(), nullptr);
+  reset_callers_of(*info_, endpoint->name());
   // The last resort, for reads that hanging up has failed to end.
   if (endpoint == reading_ && is_running_.any() && !can_close_during_read(*info_)) {
     abandoned_endpoints().push_back(std::move(endpoint));
@@ -265,7 +254,7 @@ bool LibfabricDevice::prepare_to_wait() {
 }
 
 bool LibfabricDevice::has_news() const {
-  pollfd events{.fd = epoll_.unchecked(), .events = POLLIN};
+  pollfd events{.fd = epoll_.get(), .events = POLLIN};
   return poll(&events, 1, 0) > 0;
 }
 

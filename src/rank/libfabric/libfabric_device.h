@@ -17,11 +17,9 @@
 
 namespace sluice::libfabric {
 
-// All of it needs the engine's mutex, unless it says otherwise.
-class LibfabricDevice final : public rdma::Device {
+class LibfabricDevice final : public Fabric {
  public:
-  // Null unless the job has asked for libfabric. Throws Unusable.
-  static std::unique_ptr<LibfabricDevice> open_if_wanted(const Attachment& attachment);
+  // Throws Unusable.
   explicit LibfabricDevice(const Attachment& attachment);
 
   bool admit_reader(RankId peer) override { return admit(admitted_readers_, peer); }
@@ -37,18 +35,12 @@ class LibfabricDevice final : public rdma::Device {
   bool must_await_resume() override { return attachment_.must_await_resume(); }
   void expect(const Outlook& outlook) override { outlook_ = outlook; }
 
-  // Before a thread waits, or goes back to the program. True if it is to call watch() before it
-  // sleeps or returns.
-  bool prepare_to_wait();
-  // These two need no mutex. After watch(), news rings the rank's doorbell.
-  bool has_news() const;
-  void watch() { watcher_->switch_on(); }
-
-  int thread_count() const { return watcher_ && watcher_->is_running() ? 1 : 0; }
-  // When the job has ended or failed. The program's buffers are then out of the fabric's reach.
-  void shut_down();
-  // After MPI_Finalize, when no other thread can be waiting.
-  void end_thread() { watcher_.reset(); }
+  bool prepare_to_wait() override;
+  bool has_news() const override;
+  void watch() override { watcher_->switch_on(); }
+  int thread_count() const override { return watcher_ && watcher_->is_running() ? 1 : 0; }
+  void shut_down() override;
+  void end_thread() override { watcher_.reset(); }
 
  private:
   struct Peer {

@@ -128,7 +128,7 @@ Info find_provider(const std::string& name, const os::SocketAddress& preferred) 
   if (name.empty()) {
     throw Unusable(
         "found no RDMA device that libfabric can use; check the device and its driver with "
-        "`fi_info -c FI_RMA`, name a provider as in --bulk libfabric:net, or use --bulk tcp");
+        "`fi_info -c FI_RMA`, name a provider as in --bulk libfabric:tcp, or use --bulk tcp");
   }
   throw Unusable(fmt::format(
       "found no libfabric provider '{}' with a working device; name one that `fi_info -c FI_RMA -t "

@@ -7,17 +7,12 @@
 #include <array>
 #include <csignal>
 #include <memory>
-#include <stdexcept>
 #include <string>
 
 #include "os/socket_address.h"
+#include "rank/libfabric/fabric.h"
 
 namespace sluice::libfabric {
-
-// The text completes "rank 5 ...", and says what to change.
-struct Unusable : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
 
 // The rest of its interface is inline, and calls through the objects that these return.
 struct Library {

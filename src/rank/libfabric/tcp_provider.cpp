@@ -12,6 +12,7 @@
 #include <algorithm>
 #include <atomic>
 #include <filesystem>
+#include <tuple>
 #include <utility>
 
 namespace sluice::libfabric {
@@ -70,13 +71,18 @@ bool was_answered(int socket) {
   return state.tcpi_data_segs_out > 0;
 }
 
+std::vector<int> callers_of(const RdmEndpoint::Name& endpoint) {
+  std::vector<int> sockets = tcp_sockets();
+  std::erase_if(sockets, [&](int socket) {
+    return name_from(getsockname, socket) != endpoint || is_listening(socket);
+  });
+  return sockets;
+}
+
 // Nothing tells a stranger who speaks the provider's protocol from a peer. So if those are too many
 // as well, all go. A peer's read then fails, and its message takes the TCP path.
 void hang_up_on_callers_beyond(std::size_t most, const RdmEndpoint::Name& endpoint) {
-  std::vector<int> callers = tcp_sockets();
-  std::erase_if(callers, [&](int socket) {
-    return name_from(getsockname, socket) != endpoint || is_listening(socket);
-  });
+  std::vector<int> callers = callers_of(endpoint);
   if (callers.size() <= most) return;
   if (std::cmp_less_equal(std::ranges::count_if(callers, was_answered), most)) {
     std::erase_if(callers, was_answered);
@@ -124,6 +130,13 @@ void hang_up_on(const std::set<RdmEndpoint::Name>& peers) {
   for (const int socket : tcp_sockets()) {
     if (peers.contains(name_from(getpeername, socket))) shutdown(socket, SHUT_RDWR);
   }
+}
+
+void reset_callers_of(const fi_info& info, const RdmEndpoint::Name& endpoint) {
+  if (!uses_tcp(info)) return;
+  const sockaddr nobody{.sa_family = AF_UNSPEC};
+  for (const int socket : callers_of(endpoint))
+    std::ignore = connect(socket, &nobody, sizeof nobody);
 }
 
 void keep_from_children(const fi_info& info, const RdmEndpoint::Name& endpoint) {

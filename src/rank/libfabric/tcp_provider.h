@@ -1,5 +1,5 @@
-// Ways round four faults in the providers `tcp` and `net` of libfabric 1.17, which is Debian 12's.
-// Three need the provider's sockets, which libfabric does not show us. But these providers name an
+// Ways round faults in libfabric's providers `tcp` and `net`, most of them seen in 1.17.
+// Some need the provider's sockets, which libfabric does not show us. But these providers name an
 // endpoint by its socket address, so we can look for them ourselves.
 #pragma once
 
@@ -36,6 +36,12 @@ bool can_close_during_read(const fi_info& info);
 
 // Shuts down this process's TCP connections to these endpoints. It closes no descriptor.
 void hang_up_on(const std::set<RdmEndpoint::Name>& peers);
+
+// While libfabric 2 closes one connection, it takes in messages from the others until none is left,
+// and keeps them all. Against a stranger's flood that never ends. So this resets the connections
+// that the endpoint has accepted, which also discards what they hold. It does nothing for other
+// providers.
+void reset_callers_of(const fi_info& info, const RdmEndpoint::Name& endpoint);
 
 // The program's children would inherit the provider's sockets, and keep them open after this rank
 // has closed them. This prevents that for those that now have this endpoint at either end, whether

@@ -1,4 +1,4 @@
-// Many short exchanges between the same few partners, which is what opens datagram shortcuts,
+// Many short exchanges between the same few partners, which is what opens lanes,
 // connections between ranks and direct links. Longer messages are mixed in, so that neighbouring
 // messages of one channel travel by different paths. The partners change every few steps.
 #include <algorithm>
@@ -16,9 +16,9 @@ namespace {
 constexpr int kRounds = 16;
 constexpr int kStrokes = 60;
 constexpr int kLongest = 1500 * kKiB;
-constexpr int kMoreThanAWindow = 45;  // a shortcut has at most 32 packets unacknowledged
+constexpr int kLongRun = 45;
 constexpr double kPatienceSeconds = 8;
-// Around what fits in a datagram, with an MTU of 1,500 or of 9,000 or with none, and in a copy.
+// Around what fits in a segment, with an MTU of 1,500 or of 9,000 or with none, and in a copy.
 constexpr int kEdges[] = {1300, 1380, 1420, 1473, 8850, 8950, 32768, 32769, 65536, 65537};
 constexpr Mode kRareModes[] = {Mode::kSynchronous, Mode::kPersistent, Mode::kFreed};
 
@@ -62,7 +62,7 @@ class Chatter {
 void Chatter::exchange(Lane& lane, const std::set<int>& partners, uint64_t plan) {
   const auto messages = [&](int from, int to) {
     const uint64_t dice = scramble(plan, from, to);
-    std::vector<Message> planned(dice % 32 ? 1 + dice / 32 % 4 : kMoreThanAWindow);
+    std::vector<Message> planned(dice % 32 ? 1 + dice / 32 % 4 : kLongRun);
     for (int i = 0; Message & message : planned) {
       const uint64_t each = scramble(dice, ++i);
       message = {from, static_cast<int>(each % 3), draw_length(each / 3)};
@@ -97,7 +97,7 @@ void Chatter::rally(int partner, uint64_t plan) {
   }
 }
 
-// Cancels sends that may be on their way as datagrams. The last message has a tag of its own.
+// Cancels sends that may be on their way on a lane. The last message has a tag of its own.
 void Chatter::send_and_doubt(int partner) {
   constexpr int kLast = 9;
   constexpr int kLongestDoubted = 300 * kKiB;

@@ -264,7 +264,7 @@ void run_bad_arguments() {
   int sum = 0;
   const MPI_Comm all = MPI_COMM_WORLD;
   MPI_Request junk = 12345;
-  MPI_Win window;
+  MPI_Request partitioned;
   expect_class("rank", MPI_Send(&word, 1, MPI_INT, world.size, 0, all), MPI_ERR_RANK);
   expect_class("any_rank", MPI_Send(&word, 1, MPI_INT, MPI_ANY_SOURCE, 0, all), MPI_ERR_RANK);
   expect_class("any_tag", MPI_Send(&word, 1, MPI_INT, 0, MPI_ANY_TAG, all), MPI_ERR_TAG);
@@ -276,7 +276,8 @@ void run_bad_arguments() {
   expect_class("request", MPI_Wait(&junk, MPI_STATUS_IGNORE), MPI_ERR_REQUEST);
   expect_class("root", MPI_Bcast(&word, 1, MPI_INT, -7, all), MPI_ERR_ROOT);
   expect_class("operation", MPI_Allreduce(&word, &sum, 1, MPI_INT, MPI_OP_NULL, all), MPI_ERR_OP);
-  expect_class("window", MPI_Win_create(&word, 4, 1, MPI_INFO_NULL, all, &window),
+  expect_class("partitions",
+               MPI_Psend_init(&word, 1, 1, MPI_INT, 0, 0, all, MPI_INFO_NULL, &partitioned),
                MPI_ERR_UNSUPPORTED_OPERATION);
   truncate_past_full_pool(lane);
 }

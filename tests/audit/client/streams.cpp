@@ -1,5 +1,5 @@
 // Two programs whose traffic must stay apart from the usual load. That load has every rank send to
-// every other, which would make all shortcuts two-way and open all connections at the start.
+// every other, which would make all traffic two-way and open all connections at the start.
 #include <algorithm>
 
 #include "any_way.h"
@@ -27,8 +27,7 @@ void run_steps(const std::function<void(int step, bool replies)>& work) {
   }
 }
 
-// Most are long enough to make their sender a feeder, and fit into one datagram of 9,000 bytes. A
-// few must take the agents' path, between neighbours that are datagrams.
+// Most fit into one segment of 9,000 bytes, and a few do not.
 int draw_result_length(uint64_t dice) {
   const uint64_t more = dice / 2048;
   if (dice % 2048 == 0) return 9000 + more % (kLongestResult - 9000);

@@ -42,7 +42,7 @@ class Job:
         self.launchers = [guest.start(
             f"{self.enter}; cd {self.folder}; SLUICE_SECRET=only-these-two-guests {SLUICE} run "
             f"-n {RANKS} --nodes 2 --node-id {guest.number} --join {guests[0].address}:7000 "
-            "--pool 64K --report report.json ../habits wait") for guest in guests]
+            "--job-name test --pool 64K --report report.json ../habits wait") for guest in guests]
         wait_until(lambda: self.output.count("waiting ") == RANKS or self.launchers[1].has_ended(),
                    PATIENCE_SECONDS, "the ranks")
 

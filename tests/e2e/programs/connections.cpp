@@ -370,3 +370,8 @@ int main(int argc, char** argv) {
   scenes.at(argv[1])();
   return Finish();
 }
+
+// CloseDescriptors replaces the library's descriptors on purpose, while its watcher waits on one.
+extern "C" [[gnu::visibility("default")]] const char* __tsan_default_suppressions() {
+  return "race_top:^epoll_wait$";
+}

@@ -31,20 +31,24 @@ bool MayAllocate() {
 
 }  // namespace
 
-// The library's allocations come here too: to malloc(), or under a sanitizer to operator new.
+// The library's allocations come here too: by the C library's inner names, or under a sanitizer by
+// operator new.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-void* GlibcMalloc(std::size_t bytes) __asm__("__libc_malloc");
-void GlibcFree(void* block) __asm__("__libc_free");
+void* GlibcRealloc(void* block, std::size_t bytes) __asm__("__libc_realloc");
 
 extern "C" [[gnu::visibility("default")]] void* malloc(std::size_t size) noexcept {
-  if (MayAllocate()) return GlibcMalloc(size);
+  if (MayAllocate()) return GlibcRealloc(nullptr, size);
   errno = ENOMEM;
   return nullptr;
 }
 extern "C" [[gnu::visibility("default")]] void free(void* ptr) noexcept {
   blocks_allocated -= ptr ? 1 : 0;
-  GlibcFree(ptr);
+  if (ptr) GlibcRealloc(ptr, 0);
 }
+[[gnu::visibility("default")]] void* InnerMalloc(std::size_t size) __asm__("__libc_malloc");
+[[gnu::visibility("default")]] void InnerFree(void* block) __asm__("__libc_free");
+void* InnerMalloc(std::size_t size) { return malloc(size); }
+void InnerFree(void* block) { free(block); }
 #else
 void* operator new(std::size_t bytes) {
   if (!MayAllocate()) throw std::bad_alloc();
@@ -57,6 +61,9 @@ void* operator new(std::size_t bytes, const std::nothrow_t& /*tag*/) noexcept tr
   return operator new(bytes);
 } catch (const std::bad_alloc&) {
   return nullptr;
+}
+void* operator new[](std::size_t bytes, const std::nothrow_t& tag) noexcept {
+  return operator new(bytes, tag);
 }
 [[gnu::noinline]] void operator delete(void* block) noexcept {
   blocks_allocated -= block ? 1 : 0;
@@ -111,7 +118,7 @@ int SendBuffered(Stream& stream, int to, int size) {
   return MPI_Bsend(stream.Next(to, size).data(), size, MPI_BYTE, to, stream.tag(), kWorld);
 }
 
-// Ranks 0 and 1 share a machine, and rank 2 has a shortcut to rank 0. A wildcard receive could take
+// Ranks 0 and 1 share a machine, and rank 2 has a lane to rank 0. A wildcard receive could take
 // the offer of either. It takes that of rank 1, whose inbox is full, so no packet leaves. Only that
 // frees the other offer, in the middle of an MPI_Improbe.
 void ClaimBesideABlockedTake() {
@@ -519,9 +526,9 @@ void SignalAgentWithoutMemory(int signal, double seconds) {
   no_thread_has_memory = false;
 }
 
-// Rank 0 offers a shortcut while rank 1 is waiting, and has no memory for that. By then the wait
+// A lane opens while rank 1 is waiting, and it has no memory for that. By then the wait
 // has a request on its stack, so the job may end, but the call must not return an error.
-void NewShortcutWithoutMemory() {
+void NewLaneWithoutMemory() {
   MPI_Comm_set_errhandler(kWorld, MPI_ERRORS_RETURN);
   const int other = 1 - Rank();
   for (int round = 0; round < 100; ++round) {
@@ -620,7 +627,7 @@ int main(int argc, char** argv) {
       {"wait-without-memory", WaitWithoutMemory},
       {"pause-agent-without-memory", [] { SignalAgentWithoutMemory(SIGSTOP, 1.5); }},
       {"kill-agent-without-memory", [] { SignalAgentWithoutMemory(SIGKILL, 30); }},
-      {"new-shortcut-without-memory", NewShortcutWithoutMemory},
+      {"new-lane-without-memory", NewLaneWithoutMemory},
       {"buffered-sends-that-fit", BufferedSendsThatFit},
       {"buffered-send-after-its-receipt", BufferedSendAfterItsReceipt},
       {"many-buffered-sends", ManyBufferedSends}};

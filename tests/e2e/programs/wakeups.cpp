@@ -22,7 +22,7 @@ constexpr int kRendezvous = 300'000;
 
 // Counters in a mapped file. With them a rank waits for another without calling MPI.
 struct Signals {
-  std::array<std::atomic<int>, 64> rounds_done;  // by rank
+  std::array<std::atomic<int>, 256> rounds_done;  // by rank
   std::atomic<int> receives_posted;
   std::atomic<int> stalls;
   std::atomic<int> overtakings;
@@ -263,6 +263,39 @@ void Overtaken(int round) {
   }
 }
 
+// Rank 0 wakes those who wait for room in its inbox 64 at a time. Rank 1 and the last rank both
+// find it full, and by the time that it is read, the first of them to come needs no room any more.
+void NeedlessWaiter(int round) {
+  constexpr int kCells = sluice::shm::PacketRing::kCells;
+  const int filler = round % 4 < 2 ? 1 : Size() - 1, waiter = Size() - filler;
+  const pid_t owner = SharedMemory().board(0).pid;
+  const auto send = [](int to) { MPI_Send(nullptr, 0, MPI_BYTE, to, 1, MPI_COMM_WORLD); };
+  const auto receive = [](int from) {
+    MPI_Recv(nullptr, 0, MPI_BYTE, from, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  };
+  if (Rank() == 0) {
+    receive(waiter);
+    for (int i = 0; i < kCells; ++i) receive(filler);
+  } else if (Rank() == filler) {
+    Sleep(0.02);
+    kill(owner, SIGSTOP);
+    Sleep(0.02);
+    for (int i = 0; i < kCells; ++i) send(0);
+    MPI_Request extra = MPI_REQUEST_NULL;
+    MPI_Isend(nullptr, 0, MPI_BYTE, 0, 2, MPI_COMM_WORLD, &extra);
+    MPI_Cancel(&extra);
+    send(waiter);
+    MPI_Wait(&extra, MPI_STATUS_IGNORE);
+  } else if (Rank() == waiter) {
+    receive(filler);
+    send(0);
+    Sleep(0.005);
+    kill(owner, SIGCONT);
+    ComputeUntil(signals->rounds_done[0], round + 1);
+  }
+  MPI_Bcast(&round, 1, MPI_INT, 0, MPI_COMM_WORLD);  // nobody else writes to rank 0 meanwhile
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -279,6 +312,7 @@ int main(int argc, char** argv) {
                                                       {"many-writers", ManyWriters},
                                                       {"flood", Flood},
                                                       {"full-outbox", FullOutbox},
+                                                      {"needless-waiter", NeedlessWaiter},
                                                       {"overtaken", Overtaken}};
   MapSignals();
   MPI_Barrier(MPI_COMM_WORLD);

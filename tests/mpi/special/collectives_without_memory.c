@@ -14,16 +14,19 @@ static _Thread_local int mallocs_before_none_is_left = -1;
 
 /* A sanitizer needs its own allocator, and does not run this. */
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-void* __libc_malloc(size_t bytes);
+void* __libc_realloc(void* block, size_t bytes);
 void* __libc_calloc(size_t count, size_t bytes);
-void* __libc_memalign(size_t alignment, size_t bytes);
+void* memalign(size_t alignment, size_t bytes);
 
 __attribute__((visibility("default"))) void* malloc(size_t bytes) {
   if (mallocs_before_failure >= 0 && mallocs_before_failure-- == 0) return NULL;
   if (mallocs_before_none_is_left == 0) return NULL;
   if (mallocs_before_none_is_left > 0) --mallocs_before_none_is_left;
-  return __libc_malloc(bytes);
+  return __libc_realloc(NULL, bytes);
 }
+
+/* The library's operator new calls it by this name. */
+__attribute__((visibility("default"))) void* __libc_malloc(size_t bytes) { return malloc(bytes); }
 
 /* The C library's own records come from here. */
 __attribute__((visibility("default"))) void* calloc(size_t count, size_t bytes) {
@@ -35,8 +38,8 @@ __attribute__((visibility("default"))) void* calloc(size_t count, size_t bytes) 
 }
 
 /* Frames and scratch space come from here. */
-__attribute__((visibility("default"))) void* aligned_alloc(size_t alignment, size_t bytes) {
-  return has_no_scratch ? NULL : __libc_memalign(alignment, bytes);
+__attribute__((visibility("default"))) void* __libc_memalign(size_t alignment, size_t bytes) {
+  return has_no_scratch ? NULL : memalign(alignment, bytes);
 }
 #endif
 
@@ -358,8 +361,8 @@ static void hears_of_failure(void) {
   CHECK(MPI_File_close(&file) == MPI_SUCCESS);
 }
 
-/* A rank that has sent a few messages to another machine sets up datagrams of its own. */
-static int first_datagrams(int loads_openssl, int* before_failure, int allowed) {
+/* A rank that has sent a few messages to another machine gets a lane. */
+static int first_lanes(int loads_openssl, int* before_failure, int allowed) {
   if (loads_openssl) dlopen("libcrypto.so.3", RTLD_NOW);
   MPI_Init(NULL, NULL);
   MPI_Comm_rank(WORLD, &rank);
@@ -372,10 +375,10 @@ static int first_datagrams(int loads_openssl, int* before_failure, int allowed) 
 }
 
 int main(int argc, char** argv) {
-  if (argc == 3 && strncmp(argv[1], "datagrams", 9) == 0) {
+  if (argc == 3 && strncmp(argv[1], "lanes", 5) == 0) {
     int* const counter =
         strstr(argv[1], "calloc") ? &callocs_before_failure : &mallocs_before_failure;
-    return first_datagrams(strstr(argv[1], "with-openssl") != NULL, counter, atoi(argv[2]));
+    return first_lanes(strstr(argv[1], "with-openssl") != NULL, counter, atoi(argv[2]));
   }
   start_test(MPI_THREAD_SINGLE);
   CHECK(argc >= 2 && size == 4);

@@ -21,7 +21,7 @@ static void expect_refusal(const char* name_and_colon, void (*function)(void)) {
 
 int main(void) {
   MPI_Errhandler handler;
-  MPI_Win window;
+  MPI_Request request;
   MPI_Session session;
   /* A library may try this first, and fall back on MPI_Init. */
   CHECK_CLASS(MPI_ERR_UNSUPPORTED_OPERATION,
@@ -29,13 +29,14 @@ int main(void) {
   MPI_Init(NULL, NULL);
   MPI_Comm_create_errhandler(record, &handler);
   MPI_Comm_set_errhandler(MPI_COMM_SELF, handler);
-  MPI_Win_create_dynamic(MPI_INFO_NULL, MPI_COMM_SELF, &window);
+  MPI_Psend_init(NULL, 0, 0, MPI_INT, 0, 0, MPI_COMM_SELF, MPI_INFO_NULL, &request);
   CHECK_CLASS(MPI_ERR_UNSUPPORTED_OPERATION, last_code);
 
   MPI_Comm_set_errhandler(WORLD, handler);
-#define SLUICE_FUNCTION(result, name, parameters) \
-  expect_refusal("MPI_" #name ":", (void (*)(void))MPI_##name);
-#include <sluice_mpi/unsupported.h>
+#define SLUICE_REFUSED(name, parameters, comm, errhandler) \
+  extern int name parameters;                              \
+  expect_refusal(#name ":", (void (*)(void))name);
+#include <sluice_mpi/refused.h>
   MPI_Errhandler_free(&handler);
   return MPI_Finalize();
 }

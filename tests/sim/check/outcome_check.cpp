@@ -68,6 +68,10 @@ void OutcomeCheck::on_delay(Duration length) {
   excused_until_ = std::max(excused_until_, world_.timeline.now() + length + kTimeToReconnect);
 }
 
+void OutcomeCheck::on_short_freeze(Duration length) {
+  excused_until_ = std::max(excused_until_, world_.timeline.now() + length);
+}
+
 // Before the job has started, machines are more patient with each other. Once all its programs
 // have ended, it may succeed or fail.
 bool OutcomeCheck::is_under_way() const {
@@ -82,8 +86,12 @@ void OutcomeCheck::on_fatal(bool must_fail) {
   for (const Host& host : world_.hosts) {
     if (!host.is_gone()) agent_due_[host.node()] = *fatal_at_ + kAgentExitLimit;
   }
-  // An outage that the job may outlive leaves it its work to do.
-  if (must_fail) return;
+  if (!must_fail) allow_survival();
+}
+
+// An outage that the job may outlive leaves it its work to do.
+void OutcomeCheck::allow_survival() {
+  must_fail_ = false;
   const Duration work = world_.scenario.long_compute + world_.scenario.start_skew;
   for (Instant& due : rank_due_) due += work;
   for (Instant& due : agent_due_) due += work;
@@ -102,11 +110,24 @@ void OutcomeCheck::on_fatal_cut(const std::vector<bool>& side, bool both_ways, D
   const bool is_first = !fatal_at_;
   on_fatal(is_under_way());
   if (is_first && length != kForever) heals_at_ = *fatal_at_ + length;
+  cut_side_ = side;
   for (NodeId from = 0; from < std::ssize(side); ++from) {
     for (NodeId to = 0; to < std::ssize(side); ++to) {
       if (side[from] != side[to] && (side[from] || both_ways)) silence(from, to);
     }
   }
+}
+
+// Until it has missed a heartbeat, a machine behind a one-way cut says that it hears its peer. So
+// the cut counts from the last such frame that crosses it. Later frames excuse nothing.
+void OutcomeCheck::on_late_frame(NodeId from, NodeId to, Instant due) {
+  const Instant now = world_.timeline.now();
+  if (!must_fail_ || heals_at_ == kForever || now >= heals_at_) return;
+  if (cut_side_[from] == cut_side_[to] || due > *fatal_at_ + kHeartbeatInterval) return;
+  if (heals_at_ - now >= kShortestFatal || now - *fatal_at_ >= kShortestFatal) return;
+  SIM_TRACE(world_.timeline, "an old frame from machine {} to {} shortens the cut", from, to);
+  doomed_.assign(doomed_.size(), false);
+  allow_survival();
 }
 
 // The job may not use that path at once, and its short packets go on crossing it for as long as the

@@ -23,7 +23,10 @@ class OutcomeCheck {
 
   // Excuses a pause of this length, and the time that links need to come back.
   void on_delay(Duration length);
+  void on_short_freeze(Duration length);  // excuses only that
   void on_fatal_cut(const std::vector<bool>& side, bool both_ways, Duration length);
+  // A stalled connection has delivered a frame that was due at an earlier time.
+  void on_late_frame(NodeId from, NodeId to, Instant due);
   // The job may do without a link, and then need not fail.
   void on_fatal_if_noticed() { on_fatal(false); }
   void on_black_hole_in_congestion();
@@ -46,6 +49,7 @@ class OutcomeCheck {
  private:
   void watch();
   void on_fatal(bool must_fail);
+  void allow_survival();
   void forget_outlived_cut();
   void silence(NodeId speaker, NodeId listener);
   bool is_under_way() const;
@@ -60,6 +64,7 @@ class OutcomeCheck {
   std::optional<Instant> fatal_at_;
   bool must_fail_ = false;
   Instant heals_at_ = kForever;  // if the only fatal fault is a cut
+  std::vector<bool> cut_side_;   // of that cut
   std::vector<bool> doomed_;     // ranks whose MPI_Finalize must not succeed
   std::optional<RankId> lost_rank_;
   std::optional<Instant> named_at_;  // by the first machine to do so

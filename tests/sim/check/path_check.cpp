@@ -19,22 +19,22 @@ std::uint64_t fabric_limit(const Scenario& scenario) {
   const CreditLimits& credit = scenario.credit;
   const JobShape& shape = scenario.job.shape;
   const std::uint64_t packet = credit_for(scenario.max_payload);
-  const std::uint64_t one_machine = 2 * credit.queued_total + credit.standing_total +
-                                    credit.overdue_total + credit.set_aside_total +
-                                    credit.heavy_pairs * credit.standing_heavy +
-                                    std::max({credit.lent_total, credit.lent_per_link, packet});
-  return shape.nodes * one_machine + shape.ranks * packet;
+  const std::uint64_t one_machine =
+      2 * credit.queued_total + std::max(credit.standing_total, credit.ample_total) +
+      credit.overdue_total + credit.set_aside_total + credit.heavy_pairs * credit.standing_heavy +
+      std::max({credit.lent_total, credit.lent_per_link, packet});
+  const std::uint64_t in_lanes = scenario.lanes.limits.slots * scenario.lanes.limits.ring_bytes;
+  return shape.nodes * (one_machine + 2 * in_lanes) + shape.ranks * packet;
 }
 
 }  // namespace
 
 std::string describe_packet(const Packet& packet) {
   constexpr std::array kKinds = {
-      "message",  "grant-end",  "backlog-size",   "offer",      "no-match",
-      "new-send", "chunk",      "ack-request",    "cancel",     "ack",
-      "reject",   "grant",      "query",          "take",       "clear-to-send",
-      "recall",   "cancel-ack", "shortcut-setup", "expose",     "exposed",
-      "conceal",  "flush",      "flush-ack",      "last-flush", "last-flush-ack"};
+      "message", "grant-end",   "backlog-size",  "offer",     "no-match",   "new-send",
+      "chunk",   "ack-request", "cancel",        "ack",       "reject",     "grant",
+      "query",   "take",        "clear-to-send", "recall",    "cancel-ack", "expose",
+      "exposed", "conceal",     "flush",         "flush-ack", "last-flush", "last-flush-ack"};
   const PacketHeader& header = packet.header;
   const auto kind = static_cast<std::size_t>(header.kind);
   return fmt::format(

@@ -39,9 +39,12 @@ class [[nodiscard]] Routine {
   }
 
   bool await_ready() const { return false; }
-  std::coroutine_handle<> await_suspend(std::coroutine_handle<> caller) {
+  // A routine that ends without waiting returns as a function does. Under ASan a transfer between
+  // coroutines is no tail call, so a long run of those would overflow the stack.
+  bool await_suspend(std::coroutine_handle<> caller) {
+    handle_.resume();
     handle_.promise().caller = caller;
-    return handle_;
+    return !handle_.done();
   }
   void await_resume() const { rethrow(); }
 

@@ -19,8 +19,12 @@ foreach(bug ${bugs})
   target_compile_options(planted_${name} PRIVATE -w)
   set_target_properties(planted_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY .)
 
+  set(workload)
+  if(name MATCHES ^window_)
+    set(workload --windows)
+  endif()
   # The complaint must be the checker's own: a crash or a failed invariant does not count.
-  add_test(NAME sim_planted_${name} COMMAND planted_${name} --seeds 20000 --jobs 4 --failures 30)
+  add_test(NAME sim_planted_${name} COMMAND planted_${name} --seeds 20000 --jobs 4 --failures 30 ${workload})
   set_tests_properties(sim_planted_${name} PROPERTIES
     PASS_REGULAR_EXPRESSION "seed [0-9]+: ${complaint}" PROCESSORS 4 LABELS sim
     COST ${starts_early})

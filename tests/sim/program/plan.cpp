@@ -59,7 +59,6 @@ class Planner {
     tuning.crossing_bytes = bytes();
     tuning.fan_out_bytes = bytes();
     tuning.stripe_bytes = bytes();
-    tuning.rendezvous_bytes = bytes();
     tuning.bundled_gather_bytes = bytes();
     tuning.bundled_allgather_bytes = bytes();
     tuning.bundled_alltoall_bytes = bytes();

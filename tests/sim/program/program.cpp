@@ -18,7 +18,9 @@ const PlannedMessage& Program::planned(MessageId id) const { return world_.plan.
 Routine Program::run() {
   const Plan& plan = world_.plan;
   const Duration long_compute = world_.scenario.long_compute;
+  windows_ = Windows::open(world_, rank_, self_);
   for (; round_ < plan.rounds.size(); ++round_) {
+    if (windows_) co_await windows_->run_epoch();
     if (long_compute > 0s && self_ == plan.long_computer && round_ == plan.long_compute_round) {
       world_.outcome.on_delay(long_compute);
       co_await rank_.compute(long_compute);
@@ -31,6 +33,7 @@ Routine Program::run() {
   }
   co_await finish_sends();
   co_await finish_collectives();
+  if (windows_) co_await windows_->run_last_epochs();
   calls_.check_no_late_writes();
 }
 
@@ -153,7 +156,7 @@ Routine Program::finish_collectives() {
 }
 
 bool Program::advance_tasks() {
-  bool progressed = false;
+  bool progressed = windows_ && windows_->advance();
   for (CollectiveCall& call : collectives_) progressed |= call.advance();
   if (progressed) world_.outcome.on_step();
   return progressed;

@@ -5,6 +5,7 @@
 
 #include "program/collective_call.h"
 #include "program/receiver.h"
+#include "program/windows.h"
 
 namespace sluice::sim {
 
@@ -13,12 +14,13 @@ class Program {
   Program(World& world, Rank& rank, RankId self);
 
   Routine run();
-  // Moves the pending collectives on. True if any got anywhere.
+  // Moves the pending collectives and one-sided operations on. True if any got anywhere.
   bool advance_tasks();
 
   std::size_t round() const { return round_; }
   // Ranks may look at these in each other, as if through a file: no library call is involved.
   bool has_received(std::size_t round) const { return rounds_received_ > round; }
+  Windows* windows() const { return windows_.get(); }
 
  private:
   Routine exchange(const Round& round);
@@ -40,6 +42,7 @@ class Program {
   collective::BlockPool blocks_;
   std::map<ContextId, collective::Team> teams_;
   std::list<CollectiveCall> collectives_;
+  std::unique_ptr<Windows> windows_;
   std::size_t round_ = 0;
   std::size_t rounds_received_ = 0;
 };

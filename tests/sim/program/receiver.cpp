@@ -100,8 +100,10 @@ Routine Receiver::probe_and_receive(Pattern sure) {
     for (auto count = random_.spread(1, 24); count > 0; --count) {
       patterns.push_back(choose_any_pattern());
     }
-    // Now and then more than an endpoint watches at once.
-    for (Tag extra = random_.below(3000) == 0 ? 320 : 0; extra > 0; --extra) {
+    // Now and then more than an endpoint watches at once, and often if that is only a few.
+    const auto watched = static_cast<Tag>(world_.scenario.search.cached_patterns);
+    const Tag usual_extra = watched <= 16 && patterns.size() <= 4 ? 2 * watched + 8 : 0;
+    for (Tag extra = random_.below(3000) == 0 ? 320 : usual_extra; extra > 0; --extra) {
       patterns.push_back({sure.source, sure.context, world_.plan.tags + extra});
     }
     random_.shuffle(patterns);

@@ -58,6 +58,10 @@ std::optional<std::size_t> RankSide::write(ConnectionId id, std::span<const Cons
   return world_.network.write_as_rank(id, pieces);
 }
 
+std::uint64_t RankSide::bytes_unacknowledged(ConnectionId id) {
+  return world_.network.socket_queue(id).bytes_in_flight;
+}
+
 // The socket stays open until the agent has let go of it too.
 void RankSide::close(ConnectionId id) {
   SIM_EXPECT(open_.erase(id) == 1, "rank {} closed connection {} twice", self_, id);

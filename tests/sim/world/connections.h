@@ -23,11 +23,13 @@ class RankSide final : public RankConnections {
   bool take_stir() override { return std::exchange(is_stirred_, false); }
   std::optional<std::size_t> read(ConnectionId id, std::span<const Bytes> pieces) override;
   std::optional<std::size_t> write(ConnectionId id, std::span<const ConstBytes> pieces) override;
+  std::uint64_t bytes_unacknowledged(ConnectionId id) override;
+  Duration least_round_trip(ConnectionId) override { return {}; }
   void close(ConnectionId id) override;
   bool job_is_stopped() const override;
-  void expect(const Outlook& outlook) override { can_go_on_ = outlook.can_go_on; }
+  void expect(const Outlook& outlook) override { outlook_ = outlook; }
 
-  bool can_go_on() const { return can_go_on_; }
+  bool can_go_on() const { return outlook_.can_go_on; }
   bool is_listening() const { return is_listening_; }
   void on_news(const RankConnection& connection);
   void on_socket_event();
@@ -41,7 +43,7 @@ class RankSide final : public RankConnections {
   std::set<ConnectionId> open_;
   bool is_listening_ = false;
   bool is_stirred_ = false;
-  bool can_go_on_ = false;
+  Outlook outlook_;
 };
 
 class AgentSide final : public RankSockets {

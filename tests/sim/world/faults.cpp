@@ -19,7 +19,22 @@ void Faults::on(Milestone milestone, NodeId where) {
   }
 }
 
+void Faults::on_frozen_in_lane(RankId rank) {
+  const auto crash = std::ranges::find(world_.scenario.faults, Kind::kRankCrash, &Fault::kind);
+  if (crash == world_.scenario.faults.end() || has_struck_fatally_ || !random_.percent(30)) return;
+  SLUICE_MARK("sim: a rank died in a lane");
+  struck_early_ = &*crash;
+  has_struck_fatally_ = true;
+  strike_rank(*crash, rank);
+}
+
+bool Faults::is_between_outages() const {
+  return world_.timeline.now() < std::ranges::max(spared_until_);
+}
+
 void Faults::strike(const Fault& fault, NodeId node, int repeats) {
+  if (&fault == struck_early_) return;
+  has_struck_fatally_ |= fault.is_fatal();
   const JobShape& shape = world_.scenario.job.shape;
   const RankId rank = shape.first_rank(node) + random_.below(shape.ranks_on(node));
   SIM_TRACE(world_.timeline, "fault near rank {} on machine {}: {}", rank, node, describe(fault));

@@ -13,6 +13,10 @@ class Faults {
  public:
   explicit Faults(World& world);
   void on(Milestone milestone, NodeId where);
+  // If the scenario kills a rank anyway, it may be this one, with whatever it has claimed.
+  void on_frozen_in_lane(RankId rank);
+  // A further freeze could join two of them into one that is fatal.
+  bool is_between_outages() const;
 
  private:
   void strike(const Fault& fault, NodeId node, int repeats);
@@ -26,6 +30,8 @@ class Faults {
 
   World& world_;
   Random random_;
+  const Fault* struck_early_ = nullptr;
+  bool has_struck_fatally_ = false;
   std::vector<Instant> spared_until_;  // by machine: its outages must not run together
   std::array<std::uint64_t, static_cast<int>(Milestone::kExit) + 1> occurrences_{};
 };

@@ -13,9 +13,11 @@ Host::Host(World& world, NodeId self)
       random_(world.random.fork()),
       boot_(random_.spread(1ms, 10'000h)),
       delay_{world.scenario.agent.typical * random_.one_of({1, 1, 1, 4})},
+      lanes_(world, self),
       machine_(machine_config(), world.network.wire(self), *this, boot_),
       sockets_(world, random_.fork()),
       broker_(machine_.open_broker(sockets_)) {
+  if (lanes_.memory().limits().slots > 0) machine_.open_lanes(lanes_.memory(), lanes_, lanes_);
   wake();
 }
 
@@ -71,6 +73,8 @@ void Host::run() {
   do {
     machine_.advance(now);
   } while (submit_outgoing());
+  SIM_EXPECT(!machine_.has_damaged_lane(), "P1: machine {} lost the packets of a lane", self_);
+  lanes_.stir_spinners();
 
   if (machine_.exit_code() && reaped_ == end_rank_ - first_rank_) {
     SIM_TRACE(world_.timeline, "machine {} exits with {}", self_, *machine_.exit_code());
@@ -131,6 +135,7 @@ bool Host::deliver(const PacketHeader& header, ConstBytes payload) {
     return false;
   }
   rank.receive({header, ByteString(payload.begin(), payload.end())});
+  ++lanes_.count_from_agent(header.source);
   return true;
 }
 
@@ -154,7 +159,6 @@ PoolPressure Host::pool_pressure() const {
 
 void Host::set_stopped(bool stopped) {
   if (std::exchange(stopped_, stopped) == stopped) return;
-  ++recovery_phase_;
   SIM_TRACE(world_.timeline, "machine {} {}", self_, stopped ? "stops" : "resumes");
   world_.faults.on(stopped ? Milestone::kStop : Milestone::kResume, self_);
   if (stopped) return world_.recoveries.on_stop(self_);

@@ -7,6 +7,7 @@
 #include "protocol/agent/machine.h"
 #include "scenario.h"
 #include "world/connections.h"
+#include "world/lanes.h"
 
 namespace sluice::sim {
 
@@ -22,10 +23,11 @@ class Host final : private LocalRanks {
   const Machine& machine() const { return machine_; }
 
   ConnectionBroker& broker() { return broker_; }
+  HostLanes& lanes() { return lanes_; }
 
   // What its ranks see in shared memory.
   bool is_stopped() const { return stopped_; }
-  std::uint32_t recovery_phase() const { return recovery_phase_; }
+  PoolPressure pool_pressure() const override;
   bool job_started() const { return started_; }
   bool job_finalized() const { return finalized_; }
   bool job_failed() const { return failed_; }
@@ -45,7 +47,6 @@ class Host final : private LocalRanks {
  private:
   bool deliver(const PacketHeader& header, ConstBytes payload) override;
   std::vector<RankId> closed_ranks() const override;
-  PoolPressure pool_pressure() const override;
   void set_stopped(bool stopped) override;
   void on_recovered(RankId rank) override;
   Time read_clock() const override;
@@ -79,11 +80,11 @@ class Host final : private LocalRanks {
   bool woken_ = false;
   bool wants_room_ = false;
   bool stopped_ = false;
-  std::uint32_t recovery_phase_ = 0;
   bool started_ = false;
   bool finalized_ = false;
   bool failed_ = false;
   bool gone_ = false;
+  HostLanes lanes_;
   Machine machine_;
   AgentSide sockets_;
   ConnectionBroker& broker_;

@@ -82,6 +82,10 @@ void Network::raise(ConnectionId id, bool Socket::*event) {
   Socket& socket = sockets_[id];
   if (!socket.open) return;
   if (event) socket.*event = true;
+  if (socket.is_lane) {
+    if (event != &Socket::writable) world_.hosts[socket.node].lanes().on_socket_event(id);
+    return;
+  }
   if (socket.owner) return world_.ranks[*socket.owner].connections().on_socket_event();
   if (!std::exchange(socket.listed, true)) interfaces_[socket.node]->ready.push_back(id);
   world_.hosts[socket.node].wake();
@@ -216,6 +220,9 @@ void Network::arrive(ConnectionId id) {
     }
     if (const Instant due = std::max(segment.due, socket.stalled_until); due > now) {
       return timeline_.at(due, [this, id] { arrive(id); });
+    }
+    if (segment.due < socket.stalled_until) {
+      world_.outcome.on_late_frame(socket.peer_node, socket.node, segment.due);
     }
     if (!segment.bytes.empty() && std::exchange(socket.corrupt_next, false)) {
       SLUICE_MARK("sim: bytes were corrupted");
@@ -386,6 +393,29 @@ std::optional<std::size_t> Network::write_as_rank(ConnectionId id,
   const std::size_t taken = write(id, pieces);
   Socket& peer = sockets_[sockets_[id].peer];
   if (taken > 0 && peer.open && peer.dialled) {
+    peer.arriving.back().stops_before = world_.recoveries.stops_of(peer.peer_node);
+  }
+  return taken;
+}
+
+void Network::give_to_lanes(ConnectionId id) {
+  sockets_[id].is_lane = true;
+  give_away(id, scenario_.job.shape.first_rank(sockets_[id].node));
+}
+
+// What a split read leaves behind stands for bytes that arrive just after it.
+std::optional<std::size_t> Network::read_from_lane(ConnectionId id, Bytes room) {
+  const std::optional<std::size_t> bytes = read_as_rank(id, {&room, 1});
+  if (bytes < room.size() && !sockets_[id].readable.empty()) raise(id, nullptr);
+  return bytes;
+}
+
+std::optional<std::size_t> Network::write_to_lane(ConnectionId id, ConstBytes credit,
+                                                  ConstBytes records) {
+  if (!sockets_[id].open || sockets_[id].ended) return std::nullopt;
+  const std::size_t taken = write(id, std::array{credit, records});
+  Socket& peer = sockets_[sockets_[id].peer];
+  if (taken > credit.size() && peer.open) {
     peer.arriving.back().stops_before = world_.recoveries.stops_of(peer.peer_node);
   }
   return taken;

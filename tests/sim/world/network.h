@@ -34,6 +34,10 @@ class Network {
   std::optional<std::size_t> write_as_rank(ConnectionId id, std::span<const ConstBytes> pieces);
   void reset_as_rank(ConnectionId id);
   SocketQueue socket_queue(ConnectionId id);
+  // The same for a lane, whose events go to its machine's HostLanes.
+  void give_to_lanes(ConnectionId id);
+  std::optional<std::size_t> read_from_lane(ConnectionId id, Bytes room);
+  std::optional<std::size_t> write_to_lane(ConnectionId id, ConstBytes credit, ConstBytes records);
   // The pairs of machines, from and to, between which data is in flight that a rank wrote before
   // its machine's stop of this number.
   std::vector<std::pair<NodeId, NodeId>> paths_with_rank_bytes(std::uint64_t stop) const;
@@ -69,6 +73,7 @@ class Network {
     NodeId peer_node = 0;
     ConnectionId peer = 0;  // 0: none yet, or a stranger
     std::optional<RankId> owner;
+    bool is_lane = false;  // then its owner is the machine's first rank
     bool open = true;
     std::deque<Segment> arriving;
     std::unique_ptr<TcpFlow> flow;  // what carries them, if they cross the bottleneck

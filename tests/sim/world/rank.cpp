@@ -19,7 +19,7 @@ Rank::Rank(World& world, RankId self)
       outbox_(world.scenario.outbox_bytes),
       connections_(world, self),
       rdma_(world, self),
-      remote_(world, self, *this),
+      remote_(world, self),
       program_(std::make_unique<Program>(world, *this, self)),
       endpoint_(endpoint_config(), *this),
       routine_(program_->run()),
@@ -44,17 +44,19 @@ EndpointConfig Rank::endpoint_config() {
       .max_payload = scenario.max_payload,
       .counter_origin = scenario.channel_origin,
       .search = scenario.search,
+      .channels_never_retired = scenario.search.cached_patterns % 4,
       .connections = scenario.has_connections ? &connections_ : nullptr,
       .bulk = scenario.bulk,
-      .rdma = {.device = scenario.rdma.is_used ? &rdma_ : nullptr, .limits = scenario.rdma.limits}};
+      .rdma = {.device = scenario.rdma.is_used ? &rdma_ : nullptr, .limits = scenario.rdma.limits},
+      .on_out_of_memory = [] { throw; }};  // lets NeverThawed pass
 }
 
 void Rank::when_running(Duration delay, void (Rank::*action)()) {
   world_.timeline.after(delay, [this, action] {
     if (state_ == State::kGone) return;
     const Duration pause_left = paused_until_ - world_.timeline.now();
-    if (pause_left <= 0s) return (this->*action)();
-    when_running(pause_left + world_.scenario.rank.draw(random_), action);
+    if (pause_left <= 0s && !remote_.is_frozen()) return (this->*action)();
+    when_running(std::max<Duration>(pause_left, 0s) + world_.scenario.rank.draw(random_), action);
   });
 }
 
@@ -100,14 +102,16 @@ void Rank::serve() {
     bool is_done = false;
     const auto check = [&] { return is_done = is_done || awaited_(); };
     while (!check()) {
-      if (!make_progress(check) && !read_socket(check)) return hurry_receivers();
+      if (!make_progress(check) && !remote_.spin()) return hurry_receivers();
     }
+    remote_.stop_spinning();
     awaited_ = nullptr;
     in_call_ = true;
     resume_program();
   }
   while (needs_attention_) {
     make_progress([] { return false; });
+    hurry_receivers();
     needs_attention_ |= connections_.can_go_on() || rdma_.can_go_on();
   }
 }
@@ -120,41 +124,28 @@ bool Rank::make_progress(FunctionRef<bool()> has_enough) {
   for (; !inbox_.empty() && (reads_all || !has_enough()); progressed = true) {
     const Packet packet = inbox_.pop();
     SIM_TRACE(world_.timeline, "rank {} takes {}", self_, describe_packet(packet));
-    const auto deliver = std::bind_front(&Endpoint::on_packet, &endpoint_);
-    is_local(packet.header.source) ? deliver(packet.header, packet.payload)
-                                   : remote_.on_carried(packet, deliver);
+    endpoint_.on_packet(packet.header, packet.payload);
     if (!reads_all || !random_.percent(3)) continue;
     demand_attention();  // a flood must not keep the replies from going out
     break;
   }
-  if (reads_all && std::exchange(inbox_is_wanted_, false)) host_.on_inbox_room();
-  if (reads_all) {
-    remote_.read_datagrams([] { return false; }, std::bind_front(&Endpoint::on_packet, &endpoint_));
-    remote_.shortcuts().advance();
+  if (reads_all && std::exchange(inbox_is_wanted_, false)) {
+    host_.on_inbox_room();
+    remote_.on_inbox_room();
   }
+  if (reads_all) remote_.on_attention();
   return send_what_is_due() || progressed;
-}
-
-bool Rank::read_socket(FunctionRef<bool()> has_enough) {
-  if (!remote_.read_datagrams(has_enough, std::bind_front(&Endpoint::on_packet, &endpoint_)))
-    return false;
-  send_what_is_due();
-  return true;
-}
-
-// A rank that computes leaves its socket alone.
-void Rank::on_datagram() {
-  if (awaited_) wake();
 }
 
 bool Rank::send_what_is_due() {
   bool progressed = endpoint_.pump();
   for (; program_->advance_tasks(); progressed = true) endpoint_.pump();
+  remote_.flush();
   set_timer();
   return progressed;
 }
 
-Time Rank::deadline() { return std::min(endpoint_.deadline(), remote_.shortcuts().deadline()); }
+Time Rank::deadline() { return endpoint_.deadline(); }
 
 void Rank::set_timer() {
   if (deadline() >= timer_) return;
@@ -216,7 +207,7 @@ bool Rank::test(FunctionRef<bool()> done) {
   const auto check = [&] { return is_done = is_done || done(); };
   in_call_ = true;
   if (!check()) {
-    if (make_progress(check) || read_socket(check)) {
+    if (make_progress(check) || (remote_.pump_once() && make_progress(check))) {
       check();
     } else {
       hurry_receivers();
@@ -300,7 +291,11 @@ void Rank::commit(const PacketHeader& header) {
              "rank {} committed a packet that it had not reserved", self_);
   Packet packet{header, std::move(reserved_->payload)};
   reserved_.reset();
-  if (header.kind == PacketKind::kMessage && header.flags == kRendezvous) {
+  const bool is_local_handshake =
+      is_local(header.destination) && header.urgency == Urgency::kUrgent &&
+      (header.kind == PacketKind::kClearToSend ||
+       (header.kind == PacketKind::kMessage && header.flags == (kRendezvous | kCollectiveLane)));
+  if (is_local_handshake || (header.kind == PacketKind::kMessage && header.flags == kRendezvous)) {
     packet.header.urgency = Urgency::kNormal;
     unhurried_.push_back(header.destination);
   }

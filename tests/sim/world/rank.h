@@ -21,10 +21,10 @@ struct World;
 class Host;
 class Program;
 
-class Rank final : private Port, private RemotePath::Owner {
+class Rank final : private Port {
  public:
   enum class State : std::uint8_t { kUnborn, kJoining, kRunning, kFinalizing, kFailed, kGone };
-  enum Obstacle : std::uint8_t { kFullOutbox, kFullInbox, kStop };
+  enum Obstacle : std::uint8_t { kFullOutbox, kFullInbox, kFullLane, kStop };
 
   Rank(World& world, RankId self);
   ~Rank() override;
@@ -57,6 +57,12 @@ class Rank final : private Port, private RemotePath::Owner {
   void on_recovered();
   void on_job_event();
 
+  // For its RemotePath.
+  bool outbox_has_room(std::size_t payload_bytes);
+  void put_in_outbox(Packet packet);
+  void set_spin_timer(Duration length) { when_running(length, &Rank::on_spin_timer); }
+  Instant paused_until() const { return paused_until_; }
+
   // For faults.
   void pause(Duration length);
   void exit(int code, const char* how);
@@ -75,11 +81,6 @@ class Rank final : private Port, private RemotePath::Owner {
   bool read_memory(RankId owner, std::uint64_t address, Bytes out) override;
   Time now() const override;
 
-  bool outbox_has_room(std::size_t payload_bytes) override;
-  void put_in_outbox(Packet packet) override;
-  void on_datagram() override;
-  void wake_at_resume() override { obstacles_[kStop] = true; }
-
   EndpointConfig endpoint_config();
   void when_running(Duration delay, void (Rank::*action)());
   void join();
@@ -88,7 +89,7 @@ class Rank final : private Port, private RemotePath::Owner {
   void follow_job();
   void serve();
   bool make_progress(FunctionRef<bool()> has_enough);
-  bool read_socket(FunctionRef<bool()> has_enough);
+  void on_spin_timer() { remote_.on_spin_timer(); }
   bool send_what_is_due();
   Time deadline();
   void set_timer();
@@ -122,7 +123,7 @@ class Rank final : private Port, private RemotePath::Owner {
   Time timer_ = kNever;
   std::vector<RankId> unhurried_;  // have had an envelope, for which this rank has yet to wait
   bool needs_attention_ = false;
-  std::array<bool, 3> obstacles_{};
+  std::array<bool, 4> obstacles_{};
   bool inbox_is_wanted_ = false;
   bool recovered_ = false;
   bool in_call_ = false;

@@ -1,131 +1,168 @@
 #include "world/remote_path.h"
 
+#include "base/mark.h"
 #include "engine/violation.h"
 #include "world/world.h"
 
 namespace sluice::sim {
-namespace {
 
-std::uint16_t port_of(RankId rank) { return static_cast<std::uint16_t>(40'000 + rank); }
-
-}  // namespace
-
-RemotePath::RemotePath(World& world, RankId self, Owner& owner)
-    : world_(world),
+RemotePath::RemotePath(World& world, RankId self)
+    : ModelWire(world, world.scenario.job.shape.node_of(self)),
       self_(self),
-      owner_(owner),
-      host_(world.hosts[world.scenario.job.shape.node_of(self)]),
-      scenario_(world.scenario.datagrams),
       random_(mix(world.seed) + self),
-      has_socket_(world.scenario.job.shortcuts && random_.percent(95)),
-      shortcuts_(config(), *this) {}
+      takes_tickets_(random_.percent(95)),
+      lanes_(world.scenario.job.shape, self, host().lanes().memory(), *this) {}
 
-ShortcutConfig RemotePath::config() const {
-  return {.self = self_,
-          .ranks = world_.scenario.job.shape.ranks,
-          .key = shortcut_key(host_.machine().config().key),
-          .limits = scenario_.limits,
-          // Of the ranks without a socket, half know that from the start and half fail to open it.
-          .are_allowed = has_socket_ || self_ % 2 == 0};
-}
+Rank& RemotePath::rank() const { return world().ranks[self_]; }
 
 std::optional<Bytes> RemotePath::reserve(RankId destination, std::size_t payload_bytes) {
-  const std::optional<Bytes> room = shortcuts_.reserve(destination, payload_bytes);
-  being_filled_ = room.value_or(Bytes());
-  return room;
+  SIM_EXPECT(!reserved_in_outbox_, "rank {} reserved twice without a commit", self_);
+  using Way = RankLanes::Room::Way;
+  RankLanes::Room room = lanes_.reserve(destination, payload_bytes);
+  if (room.way == Way::kWait) {
+    rank().await(Rank::kFullLane);
+    room = lanes_.reserve(destination, payload_bytes);
+  }
+  if (room.way == Way::kLane) return reserved_in_lane_ = room.payload;
+  if (room.way == Way::kWait) return std::nullopt;
+  if (!rank().outbox_has_room(payload_bytes)) return std::nullopt;
+  return reserved_in_outbox_.emplace(payload_bytes);
 }
 
 void RemotePath::commit(const PacketHeader& header) {
-  world_.endpoint_paths.on_sent({header, ByteString(being_filled_.begin(), being_filled_.end())});
-  shortcuts_.commit(header);
-}
-
-void RemotePath::check_arrival(const PacketHeader& header, ConstBytes payload) {
-  world_.endpoint_paths.on_delivered({header, ByteString(payload.begin(), payload.end())});
-}
-
-void RemotePath::on_carried(const Packet& packet, PacketSink sink) {
-  shortcuts_.on_carried(packet.header, packet.payload,
-                        [&](const PacketHeader& header, ConstBytes payload) {
-                          check_arrival(header, payload);
-                          sink(header, payload);
-                        });
-}
-
-bool RemotePath::read_datagrams(FunctionRef<bool()> has_enough, PacketSink sink) {
-  bool has_read = false;
-  for (; !socket_.empty() && !has_enough(); has_read = true) {
-    const Datagram datagram = std::move(socket_.front());
-    socket_.pop_front();
-    shortcuts_.on_datagram(datagram.bytes, [&](const PacketHeader& header, ConstBytes payload) {
-      SIM_TRACE(world_.timeline, "rank {} takes a datagram from rank {}", self_, header.source);
-      SIM_EXPECT(datagram.phase_of_sender >= host_.recovery_phase(),
-                 "P3: rank {} accepted a datagram from before a stop", self_);
-      check_arrival(header, payload);
-      sink(header, payload);
-    });
+  if (reserved_in_outbox_) {
+    lanes_.on_given_to_agent(header.destination);
+    return rank().put_in_outbox({header, *std::exchange(reserved_in_outbox_, std::nullopt)});
   }
-  return has_read;
+  const Packet packet{header, ByteString(reserved_in_lane_.begin(), reserved_in_lane_.end())};
+  SIM_TRACE(world().timeline, "rank {} sends {} on a lane", self_, describe_packet(packet));
+  world().paths.on_sent(packet);
+  world().paths.on_submitted(packet);
+  world().faults.on(Milestone::kPacket, host().node());
+  perhaps_freeze();
+  lanes_.commit(header);
+  has_committed_ = true;
 }
 
-std::optional<Bytes> RemotePath::reserve_in_outbox(std::size_t payload_bytes) {
-  SIM_EXPECT(!reserved_, "rank {} reserved twice without a commit", self_);
-  if (!owner_.outbox_has_room(payload_bytes)) return std::nullopt;
-  return reserved_.emplace(payload_bytes);
+void RemotePath::flush() {
+  lanes_.flush();
+  if (std::exchange(has_committed_, false)) host().lanes().stir_spinners();
 }
 
-void RemotePath::commit_to_outbox(const PacketHeader& header) {
-  SIM_EXPECT(reserved_, "rank {} committed a packet that it had not reserved", self_);
-  owner_.put_in_outbox({header, *std::exchange(reserved_, std::nullopt)});
+void RemotePath::offer(const LaneTicket& ticket) {
+  if (takes_tickets_) tickets_.push_back(ticket);
 }
 
-std::optional<DatagramAddress> RemotePath::datagram_address() {
-  if (!has_socket_) return std::nullopt;
-  return DatagramAddress{port_of(self_), scenario_.window_bytes};
-}
-
-ShortcutWire::Sent RemotePath::send_datagram(RankId destination, std::uint16_t port,
-                                             ConstBytes bytes) {
-  SIM_EXPECT(port == port_of(destination), "rank {} sent a datagram to port {}", self_, port);
-  SIM_EXPECT(!host_.is_stopped(), "P3: rank {} sent a datagram while it was stopped", self_);
-  if (bytes.size() > scenario_.longest) return Sent::kTooLong;
-  const auto strikes = [&] { return random_.percent(scenario_.mishap_percent); };
-  if (strikes()) return Sent::kNo;
-  world_.faults.on(Milestone::kPacket, host_.node());
-  const NodeId node = world_.scenario.job.shape.node_of(destination);
-  if (strikes() || world_.network.drops(host_.node(), node, bytes.size())) return Sent::kYes;
-
-  Datagram datagram{{bytes.begin(), bytes.end()}, host_.recovery_phase()};
-  if (strikes()) launch(destination, datagram);
-  if (strikes()) launch(random_.below(world_.scenario.job.shape.ranks), datagram);
-  if (strikes()) datagram.bytes[random_.below(bytes.size())] ^= std::byte{1} << random_.below(8);
-  if (strikes()) datagram.bytes.resize(random_.below(bytes.size()));
-  launch(destination, std::move(datagram));
-  return Sent::kYes;
-}
-
-void RemotePath::launch(RankId destination, Datagram datagram) {
-  const Instant now = world_.timeline.now();
-  const std::optional<Duration> queueing = world_.bottleneck.delay_of_datagram(
-      host_.node(), world_.scenario.job.shape.node_of(destination), datagram.bytes.size());
-  if (!queueing) return;
-  Instant due = std::max(last_arrival_, now + world_.scenario.network.draw(random_));
-  if (random_.percent(scenario_.mishap_percent)) {
-    due += random_.spread(1us, 100ms);
-  } else {
-    last_arrival_ = due;
+void RemotePath::on_attention() {
+  lanes_.forget_lanes_that_are_gone();
+  for (const LaneTicket& ticket : std::exchange(tickets_, {})) {
+    lanes_.forget_lanes_that_are_gone();
+    lanes_.add(ticket);
   }
-  world_.timeline.at(due + *queueing, [&target = world_.ranks[destination].remote(), datagram] {
-    target.socket_.push_back(datagram);
-    target.owner_.on_datagram();
-  });
 }
 
-std::uint32_t RemotePath::recovery_phase() {
-  owner_.wake_at_resume();
-  return host_.recovery_phase();
+void RemotePath::on_inbox_room() {
+  lanes_.on_inbox_room();
+  host().lanes().stir_spinners();
 }
 
-Time RemotePath::now() const { return host_.clock(world_.timeline.now()); }
+bool RemotePath::spin() {
+  if (host().lanes().memory().board().open.load() == 0) return false;
+  if (!spins_until_) {
+    const Duration length = random_.spread(1us, 2ms);
+    spins_until_ = world().timeline.now() + length;
+    rank().set_spin_timer(length);
+  }
+  if (!lanes_.attend(true) || lanes_.pump() == 0) return false;
+  host().lanes().stir_spinners();
+  return true;
+}
+
+bool RemotePath::pump_once() {
+  if (!lanes_.attend(false)) return false;
+  const bool has_moved = lanes_.pump() > 0;
+  lanes_.see_to_unsent();
+  host().lanes().stir_spinners();
+  return has_moved;
+}
+
+void RemotePath::stop_spinning() {
+  if (std::exchange(spins_until_, std::nullopt) && lanes_.stop_waiting()) lanes_.see_to_unsent();
+}
+
+void RemotePath::on_spin_timer() {
+  if (!spins_until_ || world().timeline.now() < *spins_until_) return;
+  stop_spinning();
+  lanes_.before_sleep();
+}
+
+void RemotePath::stir() {
+  if (spins_until_) rank().on_job_event();
+}
+
+std::optional<std::size_t> RemotePath::write(int slot, ConstBytes credit, ConstBytes records) {
+  SIM_EXPECT(records.empty() || !job_is_stopped(), "P3: rank {} wrote to a lane during a stop",
+             self_);
+  perhaps_freeze();
+  const std::optional<std::size_t> bytes = ModelWire::write(slot, credit, records);
+  perhaps_freeze();
+  return bytes;
+}
+
+std::optional<std::size_t> RemotePath::read(int slot, Bytes room) {
+  perhaps_freeze();
+  const std::optional<std::size_t> bytes = ModelWire::read(slot, room);
+  perhaps_freeze();
+  return bytes;
+}
+
+std::uint64_t RemotePath::poll() {
+  const std::uint64_t events = host().lanes().take_ranks_events();
+  perhaps_freeze();
+  return events;
+}
+
+LaneWire::Intake RemotePath::reserve_in_inbox(int slot, const PacketHeader& header,
+                                              std::size_t bytes) {
+  perhaps_freeze();
+  return ModelWire::reserve_in_inbox(slot, header, bytes);
+}
+
+bool RemotePath::commit_to_inbox(const PacketHeader& header, ConstBytes payload) {
+  perhaps_freeze();
+  const bool is_committed = ModelWire::commit_to_inbox(header, payload);
+  perhaps_freeze();
+  return is_committed;
+}
+
+void RemotePath::show(LaneVisit visit) {
+  perhaps_freeze();
+  visit_ = visit;
+}
+
+void RemotePath::perhaps_freeze() {
+  World& all = world();
+  const Scenario::Lanes& scenario = all.scenario.lanes;
+  if (all.lane_freezes.is_under_way || all.lane_freezes.count >= scenario.most_freezes ||
+      all.faults.is_between_outages() || random_.below(1000) >= scenario.freezes_per_thousand) {
+    return;
+  }
+  SLUICE_MARK("sim: a rank froze in a lane");
+  const Duration length = random_.spread(1us, 150ms);
+  SIM_TRACE(all.timeline, "rank {} freezes in a lane for {} ms", self_, in_ms(length));
+  all.lane_freezes = {.count = all.lane_freezes.count + 1, .is_under_way = true};
+  rank().pause(length);
+  all.outcome.on_short_freeze(length);
+  all.faults.on_frozen_in_lane(self_);
+  is_frozen_ = true;
+  // A fault may make the pause longer.
+  for (Instant thaw{}; all.timeline.now() < rank().paused_until(); all.timeline.run_next()) {
+    if (all.outcome.is_over() || rank().state() == Rank::State::kGone) throw NeverThawed();
+    if (std::exchange(thaw, rank().paused_until()) != rank().paused_until())
+      all.timeline.at(thaw, [] {});
+  }
+  is_frozen_ = false;
+  all.lane_freezes.is_under_way = false;
+}
 
 }  // namespace sluice::sim

@@ -1,67 +1,67 @@
-// A rank's ways to other machines: the shipped Shortcuts, over its outbox and a model of UDP.
+// A rank's ways to other machines: the shipped RankLanes, and its outbox.
+//
+// The rank may freeze or die in the middle of that code, with its claims. The rest of the world
+// then runs on inside the call in which the rank stands still.
 #pragma once
 
-#include "protocol/rank/shortcut/shortcuts.h"
+#include "protocol/lane/rank_lanes.h"
 #include "scenario.h"
+#include "world/lanes.h"
 #include "world/ring.h"
 
 namespace sluice::sim {
 
-struct World;
-class Host;
+class Rank;
 
-class RemotePath final : private ShortcutWire {
+// Unwinds a rank that never thaws. It drops no claim on the way. A collective lets no
+// exception through but std::bad_alloc.
+struct NeverThawed : std::bad_alloc {};
+
+class RemotePath final : private ModelWire {
  public:
-  // The rank that owns it.
-  class Owner {
-   public:
-    virtual ~Owner() = default;
-    virtual bool outbox_has_room(std::size_t payload_bytes) = 0;
-    virtual void put_in_outbox(Packet packet) = 0;
-    virtual void on_datagram() = 0;
-    virtual void wake_at_resume() = 0;
-  };
+  RemotePath(World& world, RankId self);
 
-  RemotePath(World& world, RankId self, Owner& owner);
-
-  // These check what a Port promises, from one endpoint to the other.
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes);
   void commit(const PacketHeader& header);
-  void on_carried(const Packet& packet, PacketSink sink);
-  bool read_datagrams(FunctionRef<bool()> has_enough, PacketSink sink);
+  void flush();
+  void on_attention();
+  void on_inbox_room();
 
-  bool has_datagram() const { return !socket_.empty(); }
-  Shortcuts& shortcuts() { return shortcuts_; }
+  // These pump, and return whether they have moved anything. A rank that waits spins for a while,
+  // and is woken by any work in that time.
+  bool spin();
+  bool pump_once();
+  void stop_spinning();
+  void on_spin_timer();
+
+  // For its machine.
+  void offer(const LaneTicket& ticket);
+  void stir();
+  bool is_frozen() const { return is_frozen_; }
+  LaneVisit visit() const { return visit_; }
 
  private:
-  struct Datagram {
-    ByteString bytes;
-    std::uint32_t phase_of_sender = 0;
-  };
+  std::optional<std::size_t> write(int slot, ConstBytes credit, ConstBytes records) override;
+  std::optional<std::size_t> read(int slot, Bytes room) override;
+  std::uint64_t poll() override;
+  Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) override;
+  bool commit_to_inbox(const PacketHeader& header, ConstBytes payload) override;
+  void show(LaneVisit visit) override;
 
-  std::optional<Bytes> reserve_in_outbox(std::size_t payload_bytes) override;
-  void commit_to_outbox(const PacketHeader& header) override;
-  std::optional<DatagramAddress> datagram_address() override;
-  Sent send_datagram(RankId destination, std::uint16_t port, ConstBytes datagram) override;
-  std::uint32_t recovery_phase() override;
-  Time now() const override;
+  Rank& rank() const;
+  void perhaps_freeze();
 
-  ShortcutConfig config() const;
-  void launch(RankId destination, Datagram datagram);
-  void check_arrival(const PacketHeader& header, ConstBytes payload);
-
-  World& world_;
   const RankId self_;
-  Owner& owner_;
-  Host& host_;
-  const Scenario::Datagrams& scenario_;
   Random random_;
-  const bool has_socket_;
-  Shortcuts shortcuts_;
-  Bytes being_filled_;
-  std::optional<ByteString> reserved_;
-  std::deque<Datagram> socket_;
-  Instant last_arrival_{};
+  const bool takes_tickets_;
+  RankLanes lanes_;
+  std::vector<LaneTicket> tickets_;
+  LaneVisit visit_;
+  Bytes reserved_in_lane_;
+  std::optional<ByteString> reserved_in_outbox_;
+  bool is_frozen_ = false;
+  bool has_committed_ = false;
+  std::optional<Instant> spins_until_;
 };
 
 }  // namespace sluice::sim

@@ -29,7 +29,6 @@ World::World(std::uint64_t world_seed, bool tracing)
       plan(choose_plan(scenario, random)),
       ledger(plan, scenario.job.shape.ranks),
       paths(*this),
-      endpoint_paths(*this),
       recoveries(*this),
       outcome(*this),
       faults(*this),
@@ -42,7 +41,13 @@ World::World(std::uint64_t world_seed, bool tracing)
 
 void World::run() {
   outcome.begin_watching();
-  while (!outcome.is_over()) timeline.run_next();
+  while (!outcome.is_over()) {
+    try {
+      timeline.run_next();
+    } catch (const NeverThawed&) {
+      lane_freezes.is_under_way = false;
+    }
+  }
   outcome.finish();
   check_matching(plan, ledger, outcome.programs_finished());
   if (!outcome.succeeded()) return;

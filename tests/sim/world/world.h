@@ -28,10 +28,14 @@ struct World {
   const Plan plan;
 
   Ledger ledger;
-  PathCheck paths;           // from an outbox, or a rank on the same machine, to an inbox
-  PathCheck endpoint_paths;  // between endpoints on different machines, whichever way they go
+  PathCheck paths;
   RecoveryCheck recoveries;
   OutcomeCheck outcome;
+
+  struct {
+    int count = 0;
+    bool is_under_way = false;  // one at a time, since each takes a place on the stack
+  } lane_freezes;
 
   Faults faults;
   Bottleneck bottleneck;

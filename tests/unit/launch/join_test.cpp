@@ -57,7 +57,8 @@ TEST_F(Join, AnApplicationWithOtherFieldsStillGivesItsVersion) {
 // Machine 0 of another version may understand nothing that follows it.
 TEST_F(Join, AGuestsFirstMessageGivesItsVersion) {
   const RunOptions options = options_of(1);
-  const Applicant applicant(options);
+  Applicant applicant(options);
+  applicant.meet_at(with_port(loopback_address(), port_));
   std::vector<Message> messages;
   bool closed = false;
   Door door(loop_, listen_on(applicant.join_address), applicant.key, 1,
@@ -81,6 +82,7 @@ TEST_F(Join, AnotherVersionIsNamedBeforeAnyOtherDifference) {
   const RunOptions guest_options = options_of(1);
   JoinHost host(host_options, loop_);
   Applicant guest(guest_options);
+  guest.meet_at(with_port(loopback_address(), port_));
   guest.application.terms = {{kVersionTerm, "99.0"}};
 
   Message answer;
@@ -96,7 +98,8 @@ TEST_F(Join, ASecondApplicationTakesNoSeatAndAMalformedOneEndsTheCall) {
   const RunOptions options{.job = {.shape = {4, 4}},
                            .join = JoinOptions{"localhost", port_, 0, "secret"}};
   JoinHost host(options, loop_);
-  const Applicant guest(options);
+  Applicant guest(options);
+  guest.meet_at(with_port(loopback_address(), port_));
   // Returns machine 0's answer, if there is one before it closes the connection.
   const auto call = [&](const std::vector<Message>& messages) {
     Message answer;
@@ -126,13 +129,14 @@ TEST_F(Join, ASecondApplicationTakesNoSeatAndAMalformedOneEndsTheCall) {
 // It would have to be read, and a machine 0 that is killed before then would reset the call.
 TEST_F(Join, AGuestSendsNothingOnceItHasItsSeat) {
   const RunOptions options = options_of(1);
-  const Applicant applicant(options);
+  Applicant applicant(options);
+  applicant.meet_at(with_port(loopback_address(), port_));
   int messages = 0;
   bool closed = false;
   Door door(loop_, listen_on(applicant.join_address), applicant.key, 1,
             {[&](Door::Caller caller, const Message&) {
                if (++messages != 2) return;
-               door.connection(caller).send({{kSeatedKey, HostLaunch{"attempt", "boot"}}});
+               door.connection(caller).send({{kSeatedKey, "attempt"}});
                door.connection(caller).send({{kRefusalKey, "no"}});
              },
              [&](Door::Caller) { closed = true; }});
@@ -148,7 +152,8 @@ TEST_F(Join, AGuestSendsNothingOnceItHasItsSeat) {
 // Machine 0 may exit before its kernel has taken all of a long roster.
 TEST_F(Join, AHangUpInTheMiddleOfAnAnswerDoesNotReleaseAGuest) {
   const RunOptions options = options_of(1);
-  const Applicant applicant(options);
+  Applicant applicant(options);
+  applicant.meet_at(with_port(loopback_address(), port_));
   // Each is a launch of machine 0, which ends as soon as it has begun to answer.
   const auto answer_with = [&](const std::string& line) {
     std::optional<Application> application;
@@ -156,7 +161,7 @@ TEST_F(Join, AHangUpInTheMiddleOfAnAnswerDoesNotReleaseAGuest) {
               {[&](Door::Caller caller, const Message& message) {
                  if (message.get<Application>().attempt.empty()) return;  // the introduction
                  application = message.get<Application>();
-                 door.connection(caller).send({{kSeatedKey, HostLaunch{"first", "boot"}}});
+                 door.connection(caller).send({{kSeatedKey, "first"}});
                  door.connection(caller).send({{kRefusalKey, line}});
                },
                [](Door::Caller) {}});
@@ -168,7 +173,7 @@ TEST_F(Join, AHangUpInTheMiddleOfAnAnswerDoesNotReleaseAGuest) {
     return join_as_guest(options, loop);
   });
   answer_with(std::string(48 * kMiB, 'x'));
-  EXPECT_EQ(answer_with("no").seated_at.attempt, "first");
+  EXPECT_EQ(answer_with("no").seated_by, "first");
   EXPECT_ANY_THROW(guest.get());
 }
 

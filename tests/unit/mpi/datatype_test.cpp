@@ -90,6 +90,41 @@ TEST_F(DatatypeTest, AnyPieceOfTheStreamIsCopiedToAndFromTheRightBytes) {
   }
 }
 
+TEST_F(DatatypeTest, WholeWordsOfAnIndexedTypeAreCopiedAcrossItsItems) {
+  constexpr int kCount = 3;
+  for (const MPI_Datatype basic : {MPI_FLOAT, MPI_DOUBLE}) {
+    const int word = static_cast<int>(Datatype::from(basic).size());
+    TypeBuilder builder;
+    std::vector<int> places;
+    for (int block = 0; block < 40; ++block) {
+      const int start = 5 * (block * 7 % 40) + between(0, 1);
+      const int length = between(1, 4);
+      builder.add(Datatype::from(basic), length, MPI_Aint{start} * word);
+      for (int index = 0; index < length * word; ++index) places.push_back(start * word + index);
+    }
+    const Ref<Datatype> type = Datatype::create(builder.finish());
+    std::vector<std::byte> memory((kCount + 1) * type->extent());
+    for (std::byte& byte : memory) byte = std::byte(random_());
+    const Buffer buffer = type->buffer(memory.data(), kCount);
+    const int words = static_cast<int>(buffer.bytes) / word;
+    for (int round = 0; round < 200; ++round) {
+      const int first = between(0, words);
+      const std::size_t offset = static_cast<std::size_t>(first) * word;
+      std::vector<std::byte> piece(static_cast<std::size_t>(between(0, words - first)) * word);
+      buffer.read(offset, piece);
+      std::vector<std::byte> expected = memory;
+      for (std::size_t at = offset; at < offset + piece.size(); ++at) {
+        const std::size_t address =
+            at / places.size() * type->extent() + places[at % places.size()];
+        ASSERT_EQ(piece[at - offset], memory.at(address));
+        expected[address] = piece[at - offset] = std::byte(random_());
+      }
+      buffer.write(offset, piece);
+      ASSERT_TRUE(memory == expected);
+    }
+  }
+}
+
 TEST_F(DatatypeTest, BlocksThatTouchAreContiguous) {
   const Datatype& real = Datatype::from(MPI_FLOAT);
   EXPECT_TRUE(vector_of(*vector_of(real, 5, 3, 12), 2, 2, 120)->is_contiguous());

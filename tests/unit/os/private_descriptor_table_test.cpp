@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "os/kept_descriptor.h"
+#include "os/newer_linux.h"
 
 namespace sluice::os {
 namespace {
@@ -17,7 +18,7 @@ namespace {
 void pretend_to_unshare() {
   sock_filter steps[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
                          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_unshare, 3, 0),
-                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_close_range, 0, 3),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, os::kCloseRange, 0, 3),
                          BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[0])),
                          BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, INT_MAX, 0, 1),
                          BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO),

@@ -16,10 +16,25 @@ void wait_often(WaitHistory& history, Duration length) {
 TEST(WaitHistory, LongWaitsEndTheSpinningAndShortOnesBringItBack) {
   WaitHistory history;
   EXPECT_EQ(history.spin_limit(kStart), WaitHistory::kLongSpin);
-  wait_often(history, 2ms);
+  wait_often(history, 20ms);
   EXPECT_EQ(history.spin_limit(kStart), WaitHistory::kShortSpin);
   wait_often(history, 200us);
   EXPECT_EQ(history.spin_limit(kStart), WaitHistory::kLongSpin);
+}
+
+TEST(WaitHistory, SlowWakeUpsDoNotKeepAThreadAsleepAfterStalls) {
+  WaitHistory history;
+  wait_often(history, 1s);
+  wait_often(history, 700us);
+  EXPECT_EQ(history.spin_limit(kStart), WaitHistory::kLongSpin);
+}
+
+TEST(WaitHistory, ACrowdedCoreEndsTheSpinningInMiddlingWaitsForAWhile) {
+  WaitHistory history;
+  history.on_crowded_out(kStart);
+  wait_often(history, 700us);
+  EXPECT_EQ(history.spin_limit(kStart + 1s), WaitHistory::kShortSpin);
+  EXPECT_EQ(history.spin_limit(kStart + 3s), WaitHistory::kLongSpin);
 }
 
 TEST(WaitHistory, OnePauseAmongShortWaitsChangesNothing) {

@@ -38,6 +38,13 @@ TEST(Placement, TheMappingRepeats) {
   EXPECT_EQ(machines_of({"(vector,(0,9,4))", 5}), (std::vector{0, 0, 0, 0, 1}));
 }
 
+TEST(Placement, NewerMpichsNameSingleHostsAndRepeatGroups) {
+  EXPECT_EQ(machines_of({"(vector,[(0,2,1)]x2,0)", 5}), (std::vector{0, 1, 0, 1, 0}));
+  EXPECT_EQ(machines_of({"(vector,(0,1,3),1,(2,1,2))", 6}), (std::vector{0, 0, 0, 2, 1, 1}));
+  EXPECT_EQ(machines_of({"(vector,[[0,1]x2,2]x2)", 10}),
+            (std::vector{0, 1, 0, 1, 2, 0, 1, 0, 1, 2}));
+}
+
 TEST(Placement, RankZeroIsOnMachineZeroAndTheRestGoBySize) {
   EXPECT_EQ(machines_of({"(vector,(2,1,1),(0,1,1),(1,1,3))", 5}), (std::vector{0, 2, 1, 1, 1}));
 }

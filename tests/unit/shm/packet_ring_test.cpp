@@ -25,7 +25,7 @@ class Ring : public testing::Test {
 
   PacketHeader take() {
     const PacketRing::Packet packet = ring->front().value();
-    const auto& [header, payload, end] = packet;
+    const auto& [header, payload, end, is_void] = packet;
     EXPECT_EQ(payload.size(), header.amount);
     EXPECT_EQ(std::ranges::count(payload, filling(header.source, header.sequence)), payload.size());
     ring->pop(packet);
@@ -38,6 +38,19 @@ class Ring : public testing::Test {
 
   std::unique_ptr<PacketRing> ring = std::make_unique<PacketRing>();
 };
+
+TEST_F(Ring, AVoidCellInFreshSharedMemoryIsNoPacket) {
+  for (const std::size_t bytes : {0, 1, 16, 17, 65536}) {
+    std::memset(static_cast<void*>(ring.get()), 0, sizeof(PacketRing));
+    ring->initialize();
+    ASSERT_TRUE(ring->make_void({reserve(bytes).value().end, bytes}));
+    ASSERT_TRUE(put(1, 7, bytes));
+    const PacketRing::Packet packet = ring->front().value();
+    EXPECT_TRUE(packet.is_void) << bytes;
+    ring->pop(packet);
+    EXPECT_EQ(take().sequence, 7u);
+  }
+}
 
 TEST_F(Ring, HoldsExactlyItsCellsOrItsBytesWhereverItsCountersStand) {
   for (const std::uint32_t origin : {0u, -1u, -500u, -1024u, (1u << 31) - 3}) {

@@ -13,6 +13,8 @@
 
 namespace sluice::mpi {
 
+class AttachedBuffer;
+
 class Communicator : public Object<Communicator, MPI_COMM_NULL> {
  public:
   Communicator(Ref<Group> group, RankId self, ContextId context, Ref<ErrorHandler> handler,
@@ -71,10 +73,13 @@ class Communicator : public Object<Communicator, MPI_COMM_NULL> {
   }
 
   Guarded<Ref<ErrorHandler>> error_handler;
+  // A window has a communicator of its own, whose handler is the window's and is given this.
+  MPI_Win window = MPI_WIN_NULL;
   Guarded<std::string> name;
   Attributes attributes;
   CollectiveState collectives;
-  std::shared_ptr<const Topology> topology;  // set before the program has the handle
+  std::shared_ptr<const Topology> topology;         // set before the program has the handle
+  std::shared_ptr<AttachedBuffer> attached_buffer;  // null until the program first attaches one
 
  private:
   static inline constinit Communicator* world_ = nullptr;

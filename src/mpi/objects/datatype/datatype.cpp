@@ -25,6 +25,25 @@ void Datatype::check_unusual_buffer(const void* address, MPI_Count count) const 
   if (!address && true_lower_bound() == 0) fail(MPI_ERR_BUFFER, "the buffer is a null pointer");
 }
 
+// Only at MPI_BOTTOM can the parts be in different allocations, so only there are all looked at.
+bool Datatype::is_on_gpu(std::uintptr_t base) const {
+  if (base != 0) return gpu::allocation_at(base + true_lower_bound()).has_value();
+  if (!gpu::loaded_driver()) return false;
+  bool is_found = false;
+  shape_.map.visit_runs(0, 0, size(), [&](const Runs& runs) {
+    is_found = gpu::allocation_at(runs.start) ||
+               gpu::allocation_at(runs.start + (runs.count - 1) * runs.stride);
+    return !is_found;
+  });
+  return is_found;
+}
+
+Buffer Datatype::staged_buffer(std::uintptr_t base, std::uint64_t bytes) const {
+  if (!contiguous_) return {reinterpret_cast<std::byte*>(base), bytes, &staged_};
+  return {reinterpret_cast<std::byte*>(base + true_lower_bound()), bytes,
+          &gpu::StagedLayout::contiguous()};
+}
+
 std::optional<std::uint64_t> Datatype::basic_values_in(std::uint64_t bytes) const {
   if (size() == 0) return bytes == 0 ? std::optional<std::uint64_t>(0) : std::nullopt;
   std::uint64_t values = bytes / size() * shape_.basic_values;

@@ -1,6 +1,8 @@
 // A datatype: how a program's memory becomes the stream of bytes in a message.
 #pragma once
 
+#include "mpi/gpu/driver.h"
+#include "mpi/gpu/staging.h"
 #include "mpi/objects/attributes.h"
 #include "mpi/objects/datatype/type_map.h"
 #include "mpi/objects/guarded.h"
@@ -48,6 +50,8 @@ class Datatype final : public Object<Datatype, MPI_DATATYPE_NULL>, private Layou
 
   // Must come before any look-up. Calling it again does nothing.
   static void create_predefined_types();
+  // The one for MPI_MAXLOC and MPI_MINLOC, or MPI_DATATYPE_NULL.
+  static MPI_Datatype predefined_pair(MPI_Datatype value, MPI_Datatype index);
 
   static Datatype& from(MPI_Datatype handle) {
     Datatype* type = predefined_types_[predefined_slot(handle)];
@@ -80,16 +84,21 @@ class Datatype final : public Object<Datatype, MPI_DATATYPE_NULL>, private Layou
   // such as MPI_DOUBLE_INT count as one.
   MPI_Datatype element() const { return shape_.element; }
   const TypeShape& shape() const { return shape_; }
+  // Of any number of them, unless it is contiguous.
+  const TypeMap& array_map() const { return array_map_; }
   const TypeRecipe& recipe() const { return recipe_; }
 
   // Checks the count and the address. The datatype must outlive the buffer.
-  Buffer buffer(const void* address, MPI_Count count) const {
+  Buffer buffer(const void* address, MPI_Count count, MPI_Aint displacement = 0) const {
     std::uint64_t bytes = 0;
     if (count < 0 || __builtin_mul_overflow(count, size(), &bytes) || bytes > kLongestStream ||
         !address || address == MPI_IN_PLACE) [[unlikely]] {
       check_unusual_buffer(address, count);
     }
-    const auto base = reinterpret_cast<std::uintptr_t>(address);
+    const auto base = reinterpret_cast<std::uintptr_t>(address) + displacement;
+    if (gpu::may_have_driver() && bytes > 0 && is_on_gpu(base)) [[unlikely]] {
+      return staged_buffer(base, bytes);
+    }
     if (!contiguous_) return {reinterpret_cast<std::byte*>(base), bytes, this};
     return {reinterpret_cast<std::byte*>(base + shape_.true_lower_bound), bytes, nullptr};
   }
@@ -113,6 +122,8 @@ class Datatype final : public Object<Datatype, MPI_DATATYPE_NULL>, private Layou
   static Datatype& from_created(MPI_Datatype handle);
   static void predefine(MPI_Datatype handle, const char* name, TypeShape shape);
   void check_unusual_buffer(const void* address, MPI_Count count) const;
+  bool is_on_gpu(std::uintptr_t base) const;
+  Buffer staged_buffer(std::uintptr_t base, std::uint64_t bytes) const;
 
   void gather(const std::byte* base, std::uint64_t offset, Bytes out) const override;
   void scatter(std::byte* base, std::uint64_t offset, ConstBytes in) const override;
@@ -123,6 +134,7 @@ class Datatype final : public Object<Datatype, MPI_DATATYPE_NULL>, private Layou
   std::atomic<bool> committed_ = false;
   TypeShape shape_;
   TypeMap array_map_;  // of an endless array of this type
+  gpu::StagedLayout staged_{&array_map_};
   TypeRecipe recipe_;
 };
 

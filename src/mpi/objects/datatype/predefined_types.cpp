@@ -12,6 +12,9 @@ struct Named {
 };
 #define NAMED(handle) (Named{handle, #handle})
 
+// In MPICH 5. In MPICH 4.0, and so in our header, the name stands for MPI_DATATYPE_NULL.
+constexpr Named kInteger16 = {0x4c001032, "MPI_INTEGER16"};
+
 constexpr Named kScalars[] = {
     NAMED(MPI_BYTE),          NAMED(MPI_PACKED),        NAMED(MPI_AINT),
     NAMED(MPI_COUNT),         NAMED(MPI_OFFSET),        NAMED(MPI_CHAR),
@@ -27,14 +30,16 @@ constexpr Named kScalars[] = {
     NAMED(MPI_INTEGER1),      NAMED(MPI_INTEGER2),      NAMED(MPI_INTEGER4),
     NAMED(MPI_INTEGER8),      NAMED(MPI_REAL),          NAMED(MPI_DOUBLE_PRECISION),
     NAMED(MPI_REAL4),         NAMED(MPI_REAL8),         NAMED(MPI_REAL16),
-    NAMED(MPIX_C_FLOAT16),
+    NAMED(MPIX_C_FLOAT16),    NAMED(MPIX_BFLOAT16),     NAMED(MPI_REAL2),
+    NAMED(MPI_LOGICAL1),      NAMED(MPI_LOGICAL2),      NAMED(MPI_LOGICAL4),
+    NAMED(MPI_LOGICAL8),      NAMED(MPI_LOGICAL16),     kInteger16,
 };
 
 constexpr Named kComplexNumbers[] = {
     NAMED(MPI_C_COMPLEX),         NAMED(MPI_C_DOUBLE_COMPLEX),   NAMED(MPI_C_LONG_DOUBLE_COMPLEX),
     NAMED(MPI_CXX_FLOAT_COMPLEX), NAMED(MPI_CXX_DOUBLE_COMPLEX), NAMED(MPI_CXX_LONG_DOUBLE_COMPLEX),
     NAMED(MPI_COMPLEX),           NAMED(MPI_DOUBLE_COMPLEX),     NAMED(MPI_COMPLEX8),
-    NAMED(MPI_COMPLEX16),         NAMED(MPI_COMPLEX32),
+    NAMED(MPI_COMPLEX16),         NAMED(MPI_COMPLEX32),          NAMED(MPI_COMPLEX4),
 };
 
 struct Pair {
@@ -82,6 +87,13 @@ void Datatype::predefine(MPI_Datatype handle, const char* name, TypeShape shape)
   type.commit();
   SLUICE_CHECK(!predefined_types_[predefined_slot(handle)]);
   predefined_types_[predefined_slot(handle)] = &type;
+}
+
+MPI_Datatype Datatype::predefined_pair(MPI_Datatype value, MPI_Datatype index) {
+  for (const Pair& pair : kPairs) {
+    if (pair.value == value && pair.index == index) return pair.named.handle;
+  }
+  return MPI_DATATYPE_NULL;
 }
 
 void Datatype::create_predefined_types() {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "base/check.h"
 
@@ -72,13 +73,39 @@ TypeMap TypeMap::repeated(std::uint64_t count, std::int64_t stride) const {
   } else if (is_single && (count == 1 || loop.count * loop.stride == std::uint64_t(stride))) {
     loop.count *= count;
   } else {
-    loop = {.count = count,
-            .stride = stride,
-            .item_bytes = bytes_,
-            .item = std::make_shared<const TypeMap>(*this)};
+    loop = {.count = count, .stride = stride, .item_bytes = bytes_, .item = as_item()};
   }
   result.add(std::move(loop));
   return result;
+}
+
+std::shared_ptr<const TypeMap> TypeMap::as_item() const {
+  const auto item = std::make_shared<TypeMap>(*this);
+  item->words_ = tabulate();
+  return item;
+}
+
+// The table is never larger than the loops that it stands for.
+WordTable TypeMap::tabulate() const {
+  constexpr std::uint64_t kMostBytesPerLoop = 32;
+  if (loops_.size() == 1 || bytes_ > kMostBytesPerLoop * loops_.size()) return {};
+  std::uint64_t lengths = 0;
+  visit_runs(0, 0, bytes_, [&](const Runs& runs) { return (lengths |= runs.bytes) % 4 == 0; });
+  if (lengths % 4 != 0) return {};
+  WordTable table{.word_bytes = lengths % 8 == 0 ? 8U : 4U};
+  table.displacements.reserve(bytes_ / table.word_bytes);
+  bool is_near = true;
+  visit_runs(0, 0, bytes_, [&](const Runs& runs) {
+    for (std::uint64_t run = 0; run < runs.count; ++run) {
+      for (std::uint64_t at = 0; at < runs.bytes; at += table.word_bytes) {
+        const auto displacement = static_cast<std::int64_t>(runs.start + run * runs.stride + at);
+        is_near &= std::in_range<std::int32_t>(displacement);
+        table.displacements.push_back(static_cast<std::int32_t>(displacement));
+      }
+    }
+    return is_near;
+  });
+  return is_near ? table : WordTable{};
 }
 
 void TypeMap::append(const TypeMap& other, std::int64_t displacement) {
@@ -153,6 +180,11 @@ bool TypeMap::walk(std::uint64_t base, std::uint64_t offset, std::uint64_t bytes
 template <class Visit>
 bool TypeMap::walk_loop(const Loop& loop, std::uint64_t base, std::uint64_t offset,
                         std::uint64_t bytes, const Visit& visit) {
+  if constexpr (requires { visit.by_table(loop, base, offset, bytes); }) {
+    if (loop.item && loop.item->words_.covers(offset, bytes)) {
+      return visit.by_table(loop, base, offset, bytes);
+    }
+  }
   std::uint64_t item = base + loop.displacement + offset / loop.item_bytes * loop.stride;
   for (offset %= loop.item_bytes; bytes > 0; offset = 0) {
     const std::uint64_t part = std::min(loop.item_bytes - offset, bytes);
@@ -172,18 +204,34 @@ void TypeMap::visit_runs(std::uint64_t base, std::uint64_t offset, std::uint64_t
   if (bytes > 0) walk(base, offset, bytes, visit);
 }
 
+// A visitor that uses up the stream.
+template <class Direction>
+struct TypeMap::Copier {
+  bool operator()(const Runs& runs) const {
+    const auto part = take(runs.bytes * runs.count);
+    runs.count == 1 ? Direction::move(runs.start, part.data(), runs.bytes)
+                    : move_runs<Direction>(runs.start, runs.stride, runs.bytes, part);
+    return true;
+  }
+  bool by_table(const Loop& loop, std::uint64_t base, std::uint64_t offset,
+                std::uint64_t bytes) const {
+    loop.item->words_.template copy<Direction>(base + loop.displacement, loop.stride, offset,
+                                               take(bytes));
+    return true;
+  }
+  typename Direction::Stream take(std::uint64_t bytes) const {
+    return std::exchange(stream, stream.subspan(bytes)).first(bytes);
+  }
+
+  typename Direction::Stream& stream;
+};
+
 template <class Direction>
 void TypeMap::copy(const std::byte* base, std::uint64_t offset,
                    typename Direction::Stream stream) const {
   SLUICE_CHECK(offset + stream.size() <= bytes_);
   if (stream.empty()) return;
-  walk(reinterpret_cast<std::uintptr_t>(base), offset, stream.size(), [&](const Runs& runs) {
-    const auto part = stream.first(runs.bytes * runs.count);
-    stream = stream.subspan(part.size());
-    runs.count == 1 ? Direction::move(runs.start, part.data(), runs.bytes)
-                    : move_runs<Direction>(runs.start, runs.stride, runs.bytes, part);
-    return true;
-  });
+  walk(reinterpret_cast<std::uintptr_t>(base), offset, stream.size(), Copier<Direction>{stream});
 }
 
 void TypeMap::gather(const std::byte* base, std::uint64_t offset, Bytes out) const {

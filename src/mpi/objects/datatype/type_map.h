@@ -6,17 +6,10 @@
 #include <vector>
 
 #include "base/function_ref.h"
-#include "base/types.h"
+#include "base/runs.h"
+#include "mpi/objects/datatype/word_table.h"
 
 namespace sluice::mpi {
-
-// Evenly spaced runs of consecutive bytes, in memory or in a file.
-struct Runs {
-  std::uint64_t start;
-  std::uint64_t bytes;  // of each
-  std::uint64_t count;
-  std::int64_t stride;
-};
 
 class TypeMap {
  public:
@@ -65,7 +58,12 @@ class TypeMap {
     std::int64_t last_end = 0;
   };
 
+  template <class Direction>
+  struct Copier;
+
   void add(Loop loop);
+  std::shared_ptr<const TypeMap> as_item() const;
+  WordTable tabulate() const;
   Course course() const;
   template <class Visit>
   bool walk(std::uint64_t base, std::uint64_t offset, std::uint64_t bytes,
@@ -78,6 +76,7 @@ class TypeMap {
 
   std::vector<Loop> loops_;
   std::uint64_t bytes_ = 0;
+  WordTable words_;  // empty unless this is a loop's item, and has short runs
 };
 
 }  // namespace sluice::mpi

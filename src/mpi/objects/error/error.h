@@ -39,7 +39,11 @@ template <class... Arguments>
 [[noreturn, gnu::cold, gnu::noinline]] void fail(int error_class,
                                                  fmt::format_string<Arguments...> detail,
                                                  Arguments... arguments) {
+#if FMT_VERSION >= 100000
+  throw_error(error_class, detail.get(), fmt::make_format_args(arguments...));
+#else
   throw_error(error_class, detail, fmt::make_format_args(arguments...));
+#endif
 }
 
 [[noreturn, gnu::cold]] void fail_job();

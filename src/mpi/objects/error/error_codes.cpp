@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <mutex>
 #include <vector>
@@ -78,7 +79,7 @@ ClassDescription describe(int error_class) {
 constexpr int kSerialShift = 8;
 constexpr int kFirstSerial = (kJobFailedCode >> kSerialShift) + 1;
 constexpr int kLastSerial = MPI_ERR_LASTCODE >> kSerialShift;
-constexpr int kLastClass = MPI_T_ERR_NOT_SUPPORTED;
+constexpr int kLastClass = MPI_ERR_ABI;
 
 struct Registry {
   struct Recent {
@@ -88,12 +89,19 @@ struct Registry {
   struct Added {
     int error_class;
     std::string text;
+    bool is_removed = false;  // its number is not used again
   };
 
   Recent& recent_slot(int code) { return recent[(code >> kSerialShift) % recent.size()]; }
   Added* find_added(int code) {
     if (code <= MPI_ERR_LASTCODE || code > last_code()) return nullptr;
-    return &added[code - MPI_ERR_LASTCODE - 1];
+    Added& found = added[code - MPI_ERR_LASTCODE - 1];
+    return found.is_removed ? nullptr : &found;
+  }
+  Added& require_added(int code) {
+    Added* found = find_added(code);
+    if (!found) fail(MPI_ERR_ARG, "{} is not a code that the program has added", code);
+    return *found;
   }
   int last_code() const { return MPI_ERR_LASTCODE + static_cast<int>(added.size()); }
 
@@ -166,9 +174,27 @@ int add_error_code(int error_class) {
 
 void set_error_text(int code, std::string text) {
   const std::lock_guard lock(registry().mutex);
-  Registry::Added* added = registry().find_added(code);
-  if (!added) fail(MPI_ERR_ARG, "{} is not a code that the program has added", code);
-  added->text = std::move(text);
+  registry().require_added(code).text = std::move(text);
+}
+
+void remove_error_class(int error_class) {
+  const std::lock_guard lock(registry().mutex);
+  Registry::Added& added = registry().require_added(error_class);
+  if (added.error_class != error_class) fail(MPI_ERR_ARG, "{} is not an error class", error_class);
+  const auto is_its_code = [&](const Registry::Added& other) {
+    return &other != &added && other.error_class == error_class && !other.is_removed;
+  };
+  if (std::ranges::any_of(registry().added, is_its_code)) {
+    fail(MPI_ERR_ARG, "error class {} still has codes", error_class);
+  }
+  added.is_removed = true;
+}
+
+void remove_error_code(int code) {
+  const std::lock_guard lock(registry().mutex);
+  Registry::Added& added = registry().require_added(code);
+  if (added.error_class == code) fail(MPI_ERR_ARG, "{} is an error class", code);
+  added.is_removed = true;
 }
 
 int last_used_error_code() {

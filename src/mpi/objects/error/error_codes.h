@@ -24,6 +24,8 @@ std::string_view name_of_class(int error_class);
 int add_error_class();
 int add_error_code(int error_class);
 void set_error_text(int code, std::string text);
+void remove_error_class(int error_class);
+void remove_error_code(int code);
 int last_used_error_code();
 
 }  // namespace sluice::mpi

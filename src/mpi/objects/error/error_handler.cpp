@@ -89,21 +89,14 @@ ErrorHandler& ErrorHandler::from(MPI_Errhandler handle) {
 }
 
 Ref<ErrorHandler> ErrorHandler::create_for_files(MPI_File_errhandler_function* function) {
-  Ref<ErrorHandler> handler = create(reinterpret_cast<MPI_Comm_errhandler_function*>(function));
-  handler->is_for_files_ = true;
-  return handler;
+  return create(reinterpret_cast<MPI_Comm_errhandler_function*>(function), Subject::kFiles);
 }
 
-ErrorHandler& ErrorHandler::for_communicator(MPI_Errhandler handle) {
+ErrorHandler& ErrorHandler::made_for(Subject subject, MPI_Errhandler handle) {
+  constexpr std::array kNames{"communicators", "files", "windows"};
   ErrorHandler& handler = from(handle);
-  if (handler.is_for_files_) fail(MPI_ERR_ARG, "the error handler was made for files");
-  return handler;
-}
-
-ErrorHandler& ErrorHandler::for_file(MPI_Errhandler handle) {
-  ErrorHandler& handler = from(handle);
-  if (handler.function_ && !handler.is_for_files_) {
-    fail(MPI_ERR_ARG, "the error handler was made for communicators");
+  if (!handler.is_predefined() && handler.subject_ != subject) {
+    fail(MPI_ERR_ARG, "the error handler was made for {}", kNames[std::size_t(handler.subject_)]);
   }
   return handler;
 }
@@ -125,12 +118,16 @@ int ErrorHandler::invoke_on(void* object, int code) const {
 }
 
 int ErrorHandler::call_function(void* object, int code) const {
+  if (closure_) {
+    closure_(object, code);
+    return MPI_SUCCESS;  // as in MPICH 5, whose C++ bindings would otherwise call it again
+  }
   int shown_code = code;
   if (cxx_caller) {
-    cxx_caller(is_for_files_ ? 1 : 0, static_cast<int*>(object), &shown_code, function_);
+    cxx_caller(static_cast<int>(subject_), static_cast<int*>(object), &shown_code, function_);
     return MPI_SUCCESS;  // or the bindings would call the handler again
   }
-  if (is_for_files_) {
+  if (subject_ == Subject::kFiles) {
     reinterpret_cast<MPI_File_errhandler_function*>(function_)(static_cast<MPI_File*>(object),
                                                                &shown_code);
     return shown_code;  // as in MPICH, a file's handler may change it

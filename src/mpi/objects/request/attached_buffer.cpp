@@ -14,9 +14,14 @@ OutgoingMessage* head_of(std::byte* parcel) {
 
 }  // namespace
 
-AttachedBuffer& attached_buffer() {
-  static auto& instance = *new AttachedBuffer;
+const std::shared_ptr<AttachedBuffer>& process_buffer() {
+  static auto& instance = *new std::shared_ptr(std::make_shared<AttachedBuffer>());
   return instance;
+}
+
+AttachedBuffer& buffer_for(Call& /*call*/, const Communicator& communicator) {
+  const auto& own = communicator.attached_buffer;
+  return own && own->is_attached() ? *own : *process_buffer();
 }
 
 void AttachedBuffer::attach(Call& /*call*/, Bytes memory) {
@@ -26,11 +31,24 @@ void AttachedBuffer::attach(Call& /*call*/, Bytes memory) {
 
 Bytes AttachedBuffer::detach(Call& call) {
   call.wait([&] {
-    while (!parcels_.empty() && forget_if_left(parcels_.front())) parcels_.pop_front();
-    while (!overflows_.empty() && forget_if_left(overflows_.front().parcel)) overflows_.pop_front();
+    forget_oldest_that_left();
     return parcels_.empty() && overflows_.empty();
   });
   return std::exchange(memory_, std::nullopt).value_or(Bytes());
+}
+
+bool AttachedBuffer::have_left(std::uint64_t first_messages) {
+  forget_oldest_that_left();
+  const auto is_awaited = [&](const Parcel& parcel) {
+    return parcel.number < first_messages && !has_left(parcel);
+  };
+  return std::ranges::none_of(parcels_, is_awaited) &&
+         std::ranges::none_of(overflows_, is_awaited, &Overflow::parcel);
+}
+
+void AttachedBuffer::forget_oldest_that_left() {
+  while (!parcels_.empty() && forget_if_left(parcels_.front())) parcels_.pop_front();
+  while (!overflows_.empty() && forget_if_left(overflows_.front().parcel)) overflows_.pop_front();
 }
 
 std::shared_ptr<SendRequest> AttachedBuffer::send(Call& call, const SendRequest& original) {
@@ -45,7 +63,7 @@ std::shared_ptr<SendRequest> AttachedBuffer::send(Call& call, const SendRequest&
   // Whatever may find no memory comes before the start, and leaves no parcel in use.
   auto send = std::make_shared<SendRequest>(original);
   call.endpoint().prepare(*send);
-  std::byte* begin = find_gap(size);
+  std::byte* begin = is_automatic() ? nullptr : find_gap(size);
   std::unique_ptr<std::byte[]> overflow;
   if (!begin) {
     overflow = std::make_unique_for_overwrite<std::byte[]>(size);
@@ -53,7 +71,7 @@ std::shared_ptr<SendRequest> AttachedBuffer::send(Call& call, const SendRequest&
   }
   new (head_of(begin)) OutgoingMessage{.place = OutgoingMessage::Place::kFinished};
   Parcel* parcel = nullptr;
-  const Parcel unused{begin, original.destination, MPI_BSEND_OVERHEAD};
+  const Parcel unused{begin, original.destination, MPI_BSEND_OVERHEAD, messages_++};
   if (overflow) {
     parcel = &overflows_.emplace_back(Overflow{unused, std::move(overflow)}).parcel;
   } else {
@@ -78,6 +96,14 @@ std::shared_ptr<SendRequest> AttachedBuffer::send(Call& call, const SendRequest&
 // Word that a message has been received may be slower than the program's own, for example after a
 // recovery. So before it gives up, this has all the receivers tell what they know.
 bool AttachedBuffer::make_room(Call& call, std::size_t size) {
+  if (is_automatic()) {
+    // Sweeping only when the list has doubled keeps the cost for each message constant.
+    forget_oldest_that_left();
+    if (overflows_.size() < next_sweep_) return true;
+    forget_overflows_that_left();
+    next_sweep_ = 2 * overflows_.size();
+    return true;
+  }
   const auto has_room = [&] {
     return memory_ && (find_gap(size) || bytes_in_use() + size <= memory_->size());
   };
@@ -123,8 +149,12 @@ std::byte* AttachedBuffer::find_gap(std::size_t size) {
   return nullptr;
 }
 
-std::size_t AttachedBuffer::bytes_in_use() {
+void AttachedBuffer::forget_overflows_that_left() {
   std::erase_if(overflows_, [&](const Overflow& each) { return forget_if_left(each.parcel); });
+}
+
+std::size_t AttachedBuffer::bytes_in_use() {
+  forget_overflows_that_left();
   std::size_t bytes = 0;
   for (const Parcel& parcel : parcels_) bytes += has_left(parcel) ? 0 : size_of(parcel);
   for (const Overflow& overflow : overflows_) bytes += size_of(overflow.parcel);

@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "mpi/objects/communicator/communicator.h"
 #include "mpi/objects/process.h"
 
 namespace sluice::mpi {
@@ -15,13 +16,20 @@ namespace sluice::mpi {
 // buffer, counting MPI_BSEND_OVERHEAD for each. That is at least what the standard's model holds.
 class AttachedBuffer {
  public:
+  // With MPI_BUFFER_AUTOMATIC and no bytes, each message gets memory of its own and none is
+  // refused.
   void attach(Call& call, Bytes memory);
+  bool is_attached() const { return memory_.has_value(); }
   // Waits until every message has left it. Empty if none was attached.
   Bytes detach(Call& call);
 
   // Copies the message and starts to send the copy, or fails if there is no room.
   // The result is for cancelling it, and null if there is nobody to send to.
   std::shared_ptr<SendRequest> send(Call& call, const SendRequest& original);
+
+  // For a flush, which does not wait for later messages.
+  std::uint64_t messages_so_far() const { return messages_; }
+  bool have_left(std::uint64_t first_messages);
 
  private:
   // The room of one message. The endpoint keeps an eager message there, state and all. For a long
@@ -30,6 +38,7 @@ class AttachedBuffer {
     std::byte* begin;
     RankId destination;
     std::uint32_t eager_size;  // with the overhead; 0 for a long message
+    std::uint64_t number;      // of the messages before it
   };
   // One for which there was room enough, but not in one piece.
   struct Overflow {
@@ -37,6 +46,9 @@ class AttachedBuffer {
     std::unique_ptr<std::byte[]> memory;
   };
 
+  bool is_automatic() const { return memory_->data() == MPI_BUFFER_AUTOMATIC; }
+  void forget_oldest_that_left();
+  void forget_overflows_that_left();
   std::size_t size_of(const Parcel& parcel) const;
   bool has_left(const Parcel& parcel) const;
   bool forget_if_left(const Parcel& parcel);
@@ -50,8 +62,13 @@ class AttachedBuffer {
   std::byte* next_ = nullptr;
   std::deque<Overflow> overflows_;
   std::map<const std::byte*, std::shared_ptr<SendRequest>> long_sends_;
+  std::uint64_t messages_ = 0;
+  std::size_t next_sweep_ = 0;  // the number of an automatic buffer's messages at which it is due
 };
 
-AttachedBuffer& attached_buffer();
+// The one of MPI_Buffer_attach.
+const std::shared_ptr<AttachedBuffer>& process_buffer();
+// The communicator's own, if one is attached to it, and otherwise the process's.
+AttachedBuffer& buffer_for(Call& call, const Communicator& communicator);
 
 }  // namespace sluice::mpi

@@ -59,10 +59,12 @@ class RequestPool {
     // Giving a request back must not fail, since its message has been sent or received by then.
     for (std::vector<Request*>* list : {&by_index_, &free_, &abandoned_}) {
       if (list->capacity() <= by_index_.size()) list->reserve(2 * by_index_.size() + 1);
+      Request::by_index = by_index_;
     }
     Request& request = storage_.emplace_back();
     request.handle = handle_at(MPI_REQUEST_NULL, by_index_.size());
     by_index_.push_back(&request);
+    Request::by_index = by_index_;
     return request;
   }
 
@@ -122,17 +124,6 @@ Request& Request::create(Call& /*call*/, Communicator& communicator) {
   return request;
 }
 
-Request* Request::find(Call& /*call*/, MPI_Request handle) {
-  Request* request = pool().find(handle);
-  return request && request->is_held_by_program ? request : nullptr;
-}
-
-Request& Request::from(Call& call, MPI_Request handle) {
-  Request* request = find(call, handle);
-  if (!request) fail(MPI_ERR_REQUEST, "{:#x} is not a request", static_cast<unsigned>(handle));
-  return *request;
-}
-
 void Request::release(Call& /*call*/) {
   const bool is_pending = is_active && !done();
   if (is_pending && std::holds_alternative<OwnedTask>(work)) {
@@ -189,7 +180,7 @@ void Request::start(Call& call) {
   } else {
     auto& buffered = std::get<BufferedSend>(work);
     buffered.cancelling = false;
-    buffered.sent = attached_buffer().send(call, buffered.original);
+    buffered.sent = buffer_for(call, *communicator).send(call, buffered.original);
   }
   is_active = true;
   was_seen_done = false;

@@ -37,8 +37,17 @@ struct Request {
 
   // The Call is the proof that the lock is held.
   static Request& create(Call& call, Communicator& communicator);
-  static Request& from(Call& call, MPI_Request handle);
-  static Request* find(Call& call, MPI_Request handle);  // null where from() would fail
+  static Request& from(Call& call, MPI_Request handle) {
+    Request* request = find(call, handle);
+    if (!request) fail(MPI_ERR_REQUEST, "{:#x} is not a request", static_cast<unsigned>(handle));
+    return *request;
+  }
+  // Null where from() would fail.
+  static Request* find(Call& /*call*/, MPI_Request handle) {
+    const std::uint32_t index = index_of(MPI_REQUEST_NULL, handle);
+    return index < by_index.size() && by_index[index]->is_held_by_program ? by_index[index]
+                                                                          : nullptr;
+  }
   // Frees it, or if it is pending, sees to it that it is freed some time after it is done.
   void release(Call& call);
   // Frees those that were released while pending, and are done by now.
@@ -70,6 +79,9 @@ struct Request {
   }
   // Once it is done: fills the status, and then fails if the request did.
   void report(MPI_Status* status) const;
+
+  // All that the pool has made. A wait looks up every handle that it is given, so this is at hand.
+  static inline constinit std::span<Request* const> by_index;
 
   MPI_Request handle = MPI_REQUEST_NULL;
   bool is_held_by_program = false;

@@ -16,6 +16,7 @@ namespace sluice {
 enum class RecordKind : std::uint32_t {
   // Between the two ends of a flow, perhaps through a relay.
   kData,
+  kLaneEnd,
   kCreditRequest,
   kCredit,
   // A recovery: down and up both trees, and back along every link that has carried data.

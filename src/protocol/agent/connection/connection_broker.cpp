@@ -13,8 +13,6 @@ using link::Purpose;
 // A hello can be recorded and replayed, so a caller counts for nothing until its proof has come.
 constexpr std::size_t kMostUnprovedCallers = 128;
 
-// No event tells the agent that a socket has emptied, so it looks; less often as time passes.
-constexpr Duration kDrainLookInterval = std::chrono::microseconds(100);
 // How long a drain waits for a rank that has stopped reading, or stands still in a write.
 constexpr Duration kRankTimeout = std::chrono::microseconds(500);
 
@@ -50,6 +48,19 @@ bool ConnectionBroker::has_room(RankId rank, bool is_dialer) {
   return count_of(rank, is_dialer) < kMostConnectionsEachWay && sockets_.can_connect(rank);
 }
 
+bool ConnectionBroker::can_answer(RankId rank, RankId caller, bool is_lane) {
+  if (!is_lane) return has_room(rank, false);
+  return lanes_ && lanes_->has_room_for(shape_.node_of(caller), rank - shape_.first_rank(self_));
+}
+
+void ConnectionBroker::dial_lane(NodeId peer, std::int32_t number, Time now) {
+  handshakes_[wire_.dial(peer)] = {.rank = shape_.first_rank(self_) + number,
+                                   .peer = shape_.first_rank(peer) + number,
+                                   .is_dialer = true,
+                                   .is_lane = true,
+                                   .expires = now + link::kHandshakeLimit};
+}
+
 void ConnectionBroker::dial(RankId rank, RankId peer, Time now) {
   SLUICE_CHECK(is_here(rank));
   if (!is_elsewhere(peer) || !has_room(rank, true)) return sockets_.report_failed_dial(rank, peer);
@@ -63,7 +74,9 @@ void ConnectionBroker::on_connected(ConnectionId id) {
   if (found == handshakes_.end()) return;
   Handshake& handshake = found->second;
   Greeting& hello = handshake.transcript.hello;
-  hello = {.magic = kMagic, .from = handshake.rank, .to = handshake.peer};
+  hello = {.magic = handshake.is_lane ? kLaneMagic : kMagic,
+           .from = handshake.rank,
+           .to = handshake.peer};
   sign(handshake.transcript, hello, Purpose::kHello);
   send(id, handshake, bytes_of(hello));
 }
@@ -71,11 +84,12 @@ void ConnectionBroker::on_connected(ConnectionId id) {
 bool ConnectionBroker::adopt(ConnectionId id, ConstBytes hello_bytes, Time now) {
   link::Transcript transcript{.hello = take_value<Greeting>(hello_bytes)};
   const Greeting& hello = transcript.hello;
-  if (hello.magic != kMagic || !is_here(hello.to) || !is_elsewhere(hello.from) ||
+  const bool is_lane = hello.magic == kLaneMagic;
+  if ((hello.magic != kMagic && !is_lane) || !is_here(hello.to) || !is_elsewhere(hello.from) ||
       !transcript.confirms(key_, Purpose::kHello, hello.tag)) {
     return false;
   }
-  if (!has_room(hello.to, false)) {
+  if (!can_answer(hello.to, hello.from, is_lane)) {
     SLUICE_MARK("connection: a call was refused");
     wire_.close(id);
     return true;
@@ -88,10 +102,11 @@ bool ConnectionBroker::adopt(ConnectionId id, ConstBytes hello_bytes, Time now) 
   ++unproved_callers_;
   Handshake& handshake = handshakes_[id] = {.rank = hello.to,
                                             .peer = hello.from,
+                                            .is_lane = is_lane,
                                             .expires = now + link::kHandshakeLimit,
                                             .transcript = transcript};
   Greeting& welcome = handshake.transcript.welcome;
-  welcome = {.magic = kMagic, .from = hello.to, .to = hello.from};
+  welcome = {.magic = hello.magic, .from = hello.to, .to = hello.from};
   sign(handshake.transcript, welcome, Purpose::kWelcome);
   send(id, handshake, bytes_of(welcome));
   return true;
@@ -150,7 +165,7 @@ void ConnectionBroker::on_welcome(ConnectionId id, Handshake& handshake) {
 void ConnectionBroker::on_proof(ConnectionId id, Handshake& handshake) {
   ConstBytes proof = handshake.incoming.bytes();
   if (!handshake.transcript.confirms(key_, Purpose::kProof, take_value<link::Key>(proof)) ||
-      !has_room(handshake.rank, false)) {
+      !can_answer(handshake.rank, handshake.peer, handshake.is_lane)) {
     return give_up(id);
   }
   hand_over(id);
@@ -166,12 +181,15 @@ void ConnectionBroker::hand_over(ConnectionId id) {
                                   .is_dialer = is_dialer,
                                   .sending_key = is_dialer ? dialers : acceptors,
                                   .receiving_key = is_dialer ? acceptors : dialers};
-  if (!sockets_.hand_over(handshake.rank, connection)) return on_closed(id);
-  if (!is_dialer) {
-    --unproved_callers_;
-    ++count_of(handshake.rank, false);
+  if (handshake.is_lane) {
+    const std::int32_t number = handshake.rank - shape_.first_rank(self_);
+    if (!lanes_->open(shape_.node_of(handshake.peer), number, connection)) return give_up(id);
+  } else {
+    if (!sockets_.hand_over(handshake.rank, connection)) return on_closed(id);
+    if (!is_dialer) ++count_of(handshake.rank, false);
+    open_[id] = {handshake.rank, shape_.node_of(handshake.peer), is_dialer};
   }
-  open_[id] = {handshake.rank, shape_.node_of(handshake.peer), is_dialer};
+  if (!is_dialer) --unproved_callers_;
   handshakes_.erase(id);
 }
 
@@ -184,7 +202,9 @@ void ConnectionBroker::on_closed(ConnectionId id) {
   const auto entry = handshakes_.extract(id);
   if (!entry) return;
   const Handshake& handshake = entry.mapped();
-  if (handshake.is_dialer) {
+  if (handshake.is_dialer && handshake.is_lane) {
+    lanes_->on_failed_dial(shape_.node_of(handshake.peer));
+  } else if (handshake.is_dialer) {
     --count_of(handshake.rank, true);
     sockets_.report_failed_dial(handshake.rank, handshake.peer);
   } else {
@@ -213,7 +233,7 @@ void ConnectionBroker::begin_drain(Time now) {
 
 void ConnectionBroker::watch_drain(Time now) {
   std::erase_if(draining_, [&](ConnectionId id) { return has_drained(id, now); });
-  next_drain_look_ = now + std::max(kDrainLookInterval, (now - drain_began_) / 16);
+  next_drain_look_ = next_drain_look(drain_began_, now);
 }
 
 std::vector<NodeId> ConnectionBroker::undrained_machines() const {

@@ -44,9 +44,25 @@ class RankSockets {
   virtual SocketQueue socket_queue(ConnectionId id) = 0;
 };
 
+// The broker also makes the connections of lanes, which this takes over for good.
+class LaneEnds {
+ public:
+  virtual ~LaneEnds() = default;
+  virtual bool has_room_for(NodeId peer, std::int32_t number) = 0;  // if the peer dials it
+  // If it returns false, the connection is still the wire's.
+  virtual bool open(NodeId peer, std::int32_t number, const RankConnection& connection) = 0;
+  virtual void on_failed_dial(NodeId peer) = 0;
+};
+
+// No event tells the agent that a socket has emptied, so it looks; less often as time passes.
+inline Time next_drain_look(Time drain_began, Time now) {
+  return now + std::max<Duration>(std::chrono::microseconds(100), (now - drain_began) / 16);
+}
+
 class ConnectionBroker final : public LinkGuests {
  public:
   static constexpr std::array<char, 8> kMagic{'s', 'l', 'u', 'i', 'c', 'e', 'R', '1'};
+  static constexpr std::array<char, 8> kLaneMagic{'s', 'l', 'u', 'i', 'c', 'e', 'N', '1'};
 
   ConnectionBroker(const JobShape& shape, NodeId self, const JobKey& key, Wire& wire,
                    RankSockets& sockets);
@@ -54,6 +70,9 @@ class ConnectionBroker final : public LinkGuests {
   // From the ranks.
   void dial(RankId rank, RankId peer, Time now);
   void on_released(ConnectionId id);
+
+  void make_lanes_for(LaneEnds& lanes) { lanes_ = &lanes; }
+  void dial_lane(NodeId peer, std::int32_t number, Time now);
 
   // From the links, which share their port.
   bool adopt(ConnectionId id, ConstBytes hello, Time now) override;
@@ -78,6 +97,7 @@ class ConnectionBroker final : public LinkGuests {
     RankId rank = 0;
     RankId peer = 0;
     bool is_dialer = false;
+    bool is_lane = false;  // each of the two ranks has the lane's number within its machine
     bool has_sent_proof = false;
     Time expires = kNever;
     link::Transcript transcript;
@@ -98,6 +118,7 @@ class ConnectionBroker final : public LinkGuests {
   bool is_elsewhere(RankId rank) const;
   std::size_t& count_of(RankId rank, bool is_dialer);
   bool has_room(RankId rank, bool is_dialer);
+  bool can_answer(RankId rank, RankId caller, bool is_lane);
   void sign(link::Transcript& transcript, link::Greeting& own, link::Purpose purpose);
   void send(ConnectionId id, Handshake& handshake, ConstBytes message);
   void on_welcome(ConnectionId id, Handshake& handshake);
@@ -112,6 +133,7 @@ class ConnectionBroker final : public LinkGuests {
   const JobKey& key_;
   Wire& wire_;
   RankSockets& sockets_;
+  LaneEnds* lanes_ = nullptr;
   std::map<ConnectionId, Handshake> handshakes_;  // the oldest first
   std::size_t unproved_callers_ = 0;
   std::map<ConnectionId, Open> open_;

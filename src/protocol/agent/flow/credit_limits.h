@@ -11,6 +11,12 @@ namespace sluice {
 struct CreditLimits {
   // Split evenly among all other machines, each of which may use its part without asking.
   std::uint64_t standing_total = 2 * kMiB;
+  // In calm times a flow that has had to borrow gets its part of this larger total instead, up to
+  // the most. A part below the least would cover no burst, so a large job gives none.
+  std::uint64_t ample_total = 12 * kMiB;
+  std::uint64_t least_ample = 128 * kKiB;
+  std::uint64_t most_ample = 512 * kKiB;
+  Duration calm_after = std::chrono::seconds(10);  // since any recovery, or a tight pool here
   // What a heavy pair may use without asking, and how many such pairs a machine accepts.
   std::uint64_t standing_heavy = 256 * kKiB;
   std::uint32_t heavy_pairs = 24;
@@ -45,6 +51,7 @@ struct CreditLimits {
     CreditLimits limits;
     const std::uint64_t share = std::max<std::uint64_t>(pool_bytes / 32, 128 * kKiB);
     limits.standing_total = std::min(limits.standing_total, share);
+    limits.ample_total = std::min(limits.ample_total, 6 * share);
     limits.standing_heavy = std::min(limits.standing_heavy, share / 2);
     limits.lent_total = std::min(limits.lent_total, 4 * share);
     limits.lent_per_link = std::min(limits.lent_per_link, share);

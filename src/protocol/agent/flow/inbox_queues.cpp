@@ -11,10 +11,16 @@ constexpr Duration kBusyAfter = std::chrono::milliseconds(10);
 }  // namespace
 
 bool InboxQueues::deliver(const PacketHeader& header, ConstBytes payload) {
-  if (!queues_.contains(header.destination) && ranks_.deliver(header, payload)) return true;
+  if (!queues_.contains(header.destination) && put_in_inbox(header, payload)) return true;
   SLUICE_MARK("flow: queued behind a full inbox");
   queues_[header.destination].charged.emplace_back(header, payload);
   return false;
+}
+
+bool InboxQueues::put_in_inbox(const PacketHeader& header, ConstBytes payload) {
+  if (!ranks_.deliver(header, payload)) return false;
+  ++packets_delivered_;
+  return true;
 }
 
 void InboxQueues::advance(Time now, ReturnCredit return_credit) {
@@ -39,7 +45,7 @@ void InboxQueues::advance(Time now, ReturnCredit return_credit) {
 
 void InboxQueues::deliver_waiting(Queue& queue, ReturnCredit return_credit) {
   const auto deliver_first = [&](const std::list<QueuedPacket>& packets) {
-    return !packets.empty() && ranks_.deliver(packets.front().header(), packets.front().payload());
+    return !packets.empty() && put_in_inbox(packets.front().header(), packets.front().payload());
   };
   for (; deliver_first(queue.set_aside); queue.set_aside.pop_front()) {
     set_aside_bytes_ -= queue.set_aside.front().credit();

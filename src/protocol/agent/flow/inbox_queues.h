@@ -32,6 +32,7 @@ class InboxQueues {
   Time deadline() const;
 
   std::vector<RankId> busy_ranks() const;
+  std::uint64_t packets_delivered() const { return packets_delivered_; }
 
  private:
   struct Queue {
@@ -43,12 +44,14 @@ class InboxQueues {
     Time due_at = kNever;
   };
 
+  bool put_in_inbox(const PacketHeader& header, ConstBytes payload);
   void deliver_waiting(Queue& queue, ReturnCredit return_credit);
   void set_aside(Queue& queue, ReturnCredit return_credit);
 
   LocalRanks& ranks_;
   const std::uint64_t most_set_aside_;
   std::uint64_t set_aside_bytes_ = 0;
+  std::uint64_t packets_delivered_ = 0;
   std::map<RankId, Queue> queues_;  // none is empty
 };
 

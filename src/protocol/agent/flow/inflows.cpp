@@ -3,6 +3,16 @@
 #include "base/mark.h"
 
 namespace sluice {
+namespace {
+
+std::uint64_t ample_share(const CreditLimits& limits, const JobShape& shape) {
+  const std::uint64_t share =
+      std::min(standing_share(limits.ample_total, shape), limits.most_ample);
+  return share >= limits.least_ample && share > standing_share(limits.standing_total, shape) ? share
+                                                                                             : 0;
+}
+
+}  // namespace
 
 Inflows::Inflows(const FlowConfig& config, LinkSet& links, LocalRanks& ranks,
                  HeavyPairs& heavy_pairs)
@@ -11,6 +21,7 @@ Inflows::Inflows(const FlowConfig& config, LinkSet& links, LocalRanks& ranks,
       ranks_(ranks),
       heavy_pairs_(heavy_pairs),
       standing_(standing_share(config.credit.standing_total, config.job.shape)),
+      ample_(ample_share(config.credit, config.job.shape)),
       inboxes_(ranks, config.credit.set_aside_total),
       flows_(config.job.shape.nodes) {}
 
@@ -87,9 +98,12 @@ void Inflows::on_delivered(Flow& flow, std::uint64_t credit) {
   flow.delivered += credit;
   account_loan(flow);
   const std::uint64_t standing_limit = flow.delivered + flow.standing;
-  // A flow that has asked for more gets its standing credit along with the answer.
-  const bool is_due = flow.wanted > flow.limit ? flow.wanted <= standing_limit
-                                               : standing_limit > flow.limit + flow.standing / 2;
+  // A flow that has asked for more gets its standing credit along with the answer. Ample credit is
+  // renewed sooner, so that most of it is there for the next burst.
+  const bool is_due =
+      flow.wanted > flow.limit
+          ? flow.wanted <= standing_limit
+          : standing_limit > flow.limit + flow.standing / (flow.has_ample.linked ? 4 : 2);
   if (is_due) credit_due_.include(flow);
 }
 
@@ -127,7 +141,22 @@ void Inflows::advance(Time now) {
   });
 }
 
-void Inflows::give_credit(Time now) {
+// Ample credit spares a burst the round trip for a loan. But it would lengthen a drain, and at an
+// overflow all of it might be used in vain.
+void Inflows::watch_for_trouble(Time now, std::uint64_t recoveries) {
+  if (calm_at_ && now >= *calm_at_) calm_at_.reset();
+  const bool has_recovered = std::exchange(recoveries_seen_, recoveries) != recoveries;
+  if (!has_recovered && (with_ample_.empty() || ranks_.pool_pressure() == PoolPressure::kLow))
+    return;
+  calm_at_ = now + config_.credit.calm_after;
+  while (!with_ample_.empty()) {
+    SLUICE_MARK("flow: ample credit was withdrawn");
+    credit_due_.include(with_ample_.pop_front());
+  }
+}
+
+void Inflows::give_credit(Time now, std::uint64_t recoveries) {
+  watch_for_trouble(now, recoveries);
   timer_.advance(now);
   find_overdue_loans();
   update_notice();
@@ -188,7 +217,8 @@ std::uint64_t Inflows::batch_for(const Ingress& ingress, std::uint64_t most) con
 void Inflows::lend() {
   if (line_.empty()) return;
   const CreditLimits& limits = config_.credit;
-  const std::uint64_t total = limits.lent_total_under(ranks_.pool_pressure());
+  const std::uint64_t total =
+      limits.lent_total_under(ranks_.pool_pressure()) / (with_ample_.empty() ? 1 : 2);
   const auto link_has_room = [&](const Ingress& ingress, std::uint64_t more) {
     return ingress.lent.has_room(more, limits.lent_per_link, limits.overdue_per_link);
   };
@@ -219,13 +249,21 @@ void Inflows::grant_request(Flow& flow) {
   flow.lent_at.reset();  // a new loan is timed afresh
   timed_.exclude(flow);
   const std::uint64_t spare = loan_needed(flow) > 0 ? flow.spare : 0;
+  // Amid a long burst ample credit would save no round trip, and only put more in flight.
+  const bool wants_much = flow.wanted > flow.limit + config_.credit.largest_loan * 3 / 4;
+  flow.is_flooding = wants_much && (flow.has_ample.linked || flow.is_flooding);
+  if (flow.is_flooding) {
+    with_ample_.exclude(flow);
+  } else if (ample_ > 0 && !calm_at_ && ranks_.pool_pressure() == PoolPressure::kLow) {
+    with_ample_.include(flow);
+  }
   flow.loan_end = flow.limit = std::max(flow.limit, flow.wanted + spare);
   account_loan(flow);
   credit_due_.include(flow);
 }
 
 void Inflows::send_credit(Flow& flow) {
-  std::uint64_t standing = standing_;
+  std::uint64_t standing = flow.has_ample.linked ? ample_ : standing_;
   // A displaced pair's credit counts as a loan until it is given back, and is not given twice.
   const CreditLimits& limits = config_.credit;
   const bool is_heavy = heavy_pairs_.contains(flow.origin);

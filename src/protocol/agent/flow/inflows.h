@@ -28,10 +28,16 @@ class Inflows {
   void on_data(NodeId origin, NodeId via, const DataBody& body, ConstBytes payload);
   void on_credit_request(NodeId origin, NodeId via, const CreditRequestBody& request);
   void on_heavy_pair_changed(NodeId peer) { credit_due_.include(*flows_[peer]); }
+  // A lane has closed, so its flow should hear at once which ranks are closed or busy.
+  void expect_packets_from(NodeId peer) {
+    if (flows_[peer]) credit_due_.include(*flows_[peer]);
+  }
   void advance(Time now);
-  void give_credit(Time now);
+  void give_credit(Time now, std::uint64_t recoveries);
   Time deadline() const { return std::min(deadline_, inboxes_.deadline()); }
 
+  bool has_closed_or_busy_rank() const { return !notice_.empty(); }
+  std::uint64_t packets_delivered() const { return inboxes_.packets_delivered(); }
   std::uint64_t packets_received_from(NodeId node) const {
     return flows_[node] ? flows_[node]->packets : 0;
   }
@@ -76,6 +82,8 @@ class Inflows {
     std::uint64_t told_notice = 0;  // the number of the last RankNotice that it was sent
     std::uint32_t serial = 0;
     bool switching = false;
+    bool is_flooding = false;  // it needs large loans even with ample credit
+    ListHook<Flow> has_ample;
     ListHook<Flow> waiting;
     ListHook<Flow> timed;
     ListHook<Flow> credit_due;
@@ -94,6 +102,7 @@ class Inflows {
   void on_delivered(Flow& flow, std::uint64_t credit);
   void account_loan(Flow& flow);
   std::uint64_t loan_needed(const Flow& flow) const;
+  void watch_for_trouble(Time now, std::uint64_t recoveries);
   void find_overdue_loans();
   std::uint64_t batch_for(const Ingress& ingress, std::uint64_t most) const;
   void lend();
@@ -107,12 +116,17 @@ class Inflows {
   LocalRanks& ranks_;
   HeavyPairs& heavy_pairs_;
   const std::uint64_t standing_;  // of a flow that is not heavy
+  const std::uint64_t ample_;     // 0 if this job gives none
   InboxQueues inboxes_;
   std::vector<std::unique_ptr<Flow>> flows_;
   std::unordered_map<NodeId, Ingress> ingresses_;
   IntrusiveList<Ingress, &Ingress::in_line> line_;  // links whose flows wait for loans, in turn
   IntrusiveList<Flow, &Flow::credit_due> credit_due_;
   IntrusiveList<Flow, &Flow::has_notice> with_notice_;  // were last told one that is not empty
+
+  IntrusiveList<Flow, &Flow::has_ample> with_ample_;
+  std::uint64_t recoveries_seen_ = 0;
+  std::optional<Time> calm_at_;  // until then, nobody gets ample credit
 
   IntrusiveList<Flow, &Flow::timed> timed_;  // unused loans that are not overdue, oldest first
   LoanTimer timer_;

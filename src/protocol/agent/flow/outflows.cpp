@@ -170,7 +170,6 @@ void Outflows::serve(Flow& flow) {
     quota_.remove(packet.header().source, packet.credit());
     flow.queued.pop_front();
   }
-  if (flow.queued.empty()) flow.bursts.on_nothing_waiting(flow.position);
   request_credit(flow);
 }
 
@@ -196,10 +195,7 @@ void Outflows::request_credit(Flow& flow) {
     flow.wanted += packet.credit();
   }
   // With the standing amount on top, no further credit has to follow the data.
-  const std::uint64_t hoped =
-      flow.queued.empty()
-          ? 0
-          : std::max(flow.wanted, flow.bursts.expected_end(flow.position)) + flow.standing;
+  const std::uint64_t hoped = flow.queued.empty() ? 0 : flow.wanted + flow.standing;
   flow.spare =
       static_cast<std::uint32_t>(std::max(flow.wanted, std::min(hoped, largest)) - flow.wanted);
   send_request(flow, false);

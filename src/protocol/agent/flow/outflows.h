@@ -15,7 +15,6 @@
 #include <vector>
 
 #include "base/intrusive_list.h"
-#include "protocol/agent/flow/burst_history.h"
 #include "protocol/agent/flow/flow.h"
 #include "protocol/agent/flow/grid.h"
 #include "protocol/agent/flow/heavy_pairs.h"
@@ -33,6 +32,7 @@ class Outflows {
   bool accepts_from(RankId rank) const {
     return !recovery_.is_stopped() && quota_.has_room_for(rank);
   }
+  bool is_backed_up() const { return quota_.is_used_up(); }
   void submit(PacketHeader header, ConstBytes payload);
 
   void on_credit(NodeId from, const CreditBody& credit, ConstBytes tail);
@@ -42,6 +42,9 @@ class Outflows {
 
   std::uint64_t packets_sent_to(NodeId node) const {
     return flows_[node] ? flows_[node]->packets : 0;
+  }
+  bool has_closed_or_busy_rank(NodeId node) const {
+    return flows_[node] && !flows_[node]->notice.empty();
   }
   NodeId next_hop_to(NodeId node) const { return flows_[node] ? flows_[node]->hop : node; }
 
@@ -64,7 +67,6 @@ class Outflows {
     std::uint64_t wanted = 0;       // the target of the last request
     std::uint32_t spare = 0;        // see CreditRequestBody
     bool request_is_stale = false;  // the queue or the standing credit has changed since
-    BurstHistory bursts;
     RankNotice notice;
     std::uint32_t credit_serial = 0;
     std::list<QueuedPacket> queued;    // waiting for credit

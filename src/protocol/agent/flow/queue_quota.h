@@ -24,6 +24,8 @@ class QueueQuota {
     return use.queued - (queued_ < total_ ? use.withheld : 0) < quota_;
   }
 
+  bool is_used_up() const { return queued_ >= total_; }
+
   void add(RankId rank, std::uint64_t bytes) {
     ranks_[rank - first_rank_].queued += bytes;
     queued_ += bytes;

@@ -51,7 +51,7 @@ void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, bool r
   // Once all ranks have finalized, machines leave, and only the tree still has work to do. But
   // none leaves while a recovery is unfinished, and that may be waiting for any link.
   if (stages_.current() <= Stage::kFinalize || is_in_tree(peer) || recovery_needs_it) {
-    fail(fmt::format("{} {}", name_of(peer), what_happened), 1, now);
+    fail(fmt::format("{} {}", name_of(peer), what_happened), 1, now, Blame::on_machine(peer));
   }
 }
 
@@ -65,7 +65,7 @@ void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_
   const bool was_early = stages_.current() <= Stage::kFinalize && exit_code == 0;
   fail(fmt::format("rank {} {}{}", world_rank_of(config_.world_ranks, rank), how,
                    was_early ? " before MPI_Finalize" : ""),
-       exit_code, now);
+       exit_code, now, was_killed ? Blame::on_rank() : Blame{});
 }
 
 void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now) {
@@ -87,13 +87,15 @@ void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time no
     return;
   }
   const auto heard = take_value<FailureBody>(body);
-  require_of_peer(heard.exit_code % 256 != 0 && body.size() <= kMaxCauseBytes,
+  require_of_peer(heard.exit_code % 256 != 0 && body.size() <= kMaxCauseBytes &&
+                      heard.blame.machine >= 0 && heard.blame.machine < config_.job.shape.nodes,
                   "malformed job failure");
   const JobFailure failure{heard.declared_by,
                            heard.exit_code,
-                           {reinterpret_cast<const char*>(body.data()), body.size()}};
+                           {reinterpret_cast<const char*>(body.data()), body.size()},
+                           heard.blame};
   know_of_failure_.insert(from);
-  if (from == 1) deputys_failure_ = failure;
+  if (from == 0 || from == deputy_of(config_.job)) other_speakers_failure_ = failure;
   adopt(failure, now);
 }
 
@@ -123,11 +125,11 @@ std::string Lifecycle::name_of(NodeId node) const {
   return fmt::format("machine {} ({})", node, config_.host_names.at(node));
 }
 
-void Lifecycle::fail(std::string_view what, std::int32_t exit_code, Time now) {
+void Lifecycle::fail(std::string_view what, std::int32_t exit_code, Time now, Blame blame) {
   std::string cause = fmt::format("{}; seen by {} at {:.1f} s into the job", what,
                                   name_of(config_.self), in_seconds(now - started_at_));
   cause.resize(std::min(cause.size(), kMaxCauseBytes));
-  adopt({config_.self, exit_code % 256 == 0 ? 1 : exit_code, std::move(cause)}, now);
+  adopt({config_.self, exit_code % 256 == 0 ? 1 : exit_code, std::move(cause), blame}, now);
 }
 
 void Lifecycle::adopt(JobFailure failure, Time now) {
@@ -148,7 +150,7 @@ void Lifecycle::send_failure(NodeId peer) {
   const auto body_bytes = static_cast<std::uint32_t>(sizeof(FailureBody) + cause.size());
   RecordBytes record;
   put_value(record, RecordHeader{RecordKind::kJobFailure, body_bytes, config_.self, peer});
-  put_value(record, FailureBody{failure_->declared_by, failure_->exit_code});
+  put_value(record, FailureBody{failure_->declared_by, failure_->exit_code, failure_->blame});
   record.insert(record.end(), cause.begin(), cause.end());
   links_.append_last_words(peer, record);
 }
@@ -161,7 +163,7 @@ void Lifecycle::watch_self(Time now) {
   SLUICE_MARK("failure: a machine found that it had been stopped");
   fail(fmt::format("{} was stopped for {:.1f} s, which is longer than --silence-limit",
                    name_of(config_.self), in_seconds(pause)),
-       1, now);
+       1, now, Blame::on_machine(config_.self));
 }
 
 void Lifecycle::watch_ranks(Time now) {
@@ -171,7 +173,7 @@ void Lifecycle::watch_ranks(Time now) {
   if (const std::optional<RankId> rank = roster_.find_silent(ranks_, limit.with_slack(), now)) {
     fail(fmt::format("rank {} has been stopped for more than {}",
                      world_rank_of(config_.world_ranks, *rank), limit.text()),
-         1, now);
+         1, now, Blame::on_rank());
   }
 }
 

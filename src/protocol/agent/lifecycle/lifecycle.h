@@ -43,7 +43,7 @@ class Lifecycle {
   void on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now,
                       bool was_killed);
   void on_record(NodeId from, RecordKind kind, ConstBytes body, Time now);
-  void fail(std::string_view what, std::int32_t exit_code, Time now);
+  void fail(std::string_view what, std::int32_t exit_code, Time now, Blame blame = {});
   // `from` is the neighbour that told us, or this machine.
   void begin_termination(NodeId from);
   // Likewise, for a short fault that has just ended: see link/health/outages.h.
@@ -66,7 +66,9 @@ class Lifecycle {
   }
 
   const std::optional<JobFailure>& failure() const { return failure_; }
-  const std::optional<JobFailure>& deputys_failure() const { return deputys_failure_; }
+  const std::optional<JobFailure>& other_speakers_failure() const {
+    return other_speakers_failure_;
+  }
   // True after a failure or the last stage. Only a goodbye is sent after the record that says so,
   // because the machine that hears it may leave at once.
   bool has_ended() const { return leave_by_ != kNever; }
@@ -79,6 +81,7 @@ class Lifecycle {
   struct FailureBody {
     NodeId declared_by = 0;
     std::int32_t exit_code = 0;
+    Blame blame;
   };
 
   void watch_ranks(Time now);
@@ -106,7 +109,7 @@ class Lifecycle {
   Time last_awake_;
   Time next_watch_;
   std::optional<JobFailure> failure_;
-  std::optional<JobFailure> deputys_failure_;
+  std::optional<JobFailure> other_speakers_failure_;
   std::int32_t exit_code_ = 0;
   Time leave_by_ = kNever;
   Time stay_for_parent_until_ = kNever;

@@ -6,6 +6,7 @@
 #include "protocol/agent/link/health/isolation.h"
 #include "protocol/agent/link/health/outages.h"
 #include "protocol/agent/link/link_set.h"
+#include "protocol/agent/link/total_silence.h"
 
 namespace sluice::link {
 
@@ -29,6 +30,7 @@ struct Context {
   Congestion congestion{};
   Isolation isolation{config};
   Outages outages{config.silence_limit};
+  TotalSilence total_silence{};
   Time last_datagram = Time::min();
   Time last_starved = Time::min();  // when a long wait for a processor ended
   Time next_probe_turn{};

@@ -288,6 +288,7 @@ Time Link::last_words_due() const {
 void Link::on_reached(const Connection& dial, Time now) {
   last_reached_ = now;
   first_contact_.on_path_found();
+  first_contact_.on_heard();  // its port is open, though its agent may still be in the join
   look_back(now);
   if (is_up()) health_.on_reached(dial.dialed, now);
   if (!dial.is_probe) return;

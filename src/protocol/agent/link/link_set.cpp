@@ -255,6 +255,8 @@ void LinkSet::advance(Time now) {
 
 Time LinkSet::deadline() const { return parts_->deadline(); }
 
+const link::TotalSilence& LinkSet::total_silence() const { return parts_->context.total_silence; }
+
 LinkCounters LinkSet::counters() const {
   LinkCounters counters = parts_->context.counters;
   counters.buffer_bytes = parts_->context.buffers.bytes_in_use();

@@ -16,6 +16,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/agent/link/total_silence.h"
 #include "protocol/agent/link/wire.h"
 #include "protocol/common/job_settings.h"
 
@@ -128,6 +129,7 @@ class LinkSet {
   Time deadline() const;
 
   LinkCounters counters() const;
+  const link::TotalSilence& total_silence() const;
 
  private:
   struct Parts;

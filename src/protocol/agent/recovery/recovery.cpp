@@ -21,6 +21,7 @@ Recovery::Recovery(const JobSettings& job, const RecoveryLimits& limits, NodeId 
     : job_(job),
       limits_(limits),
       self_(self),
+      links_(links),
       writer_(links, self),
       traffic_(traffic),
       drain_(job.shape.nodes, self, links),
@@ -265,6 +266,8 @@ void Recovery::resume(Time now) {
   events_.machines_excused = is_excused ? 1 : 0;
   events_.last_machine = self_;
   events_.last_machine_stall = own_stall_;
+  const link::TotalSilence& silence = links_.total_silence();
+  events_.last_machine_silence = {silence.length(), std::max(now - silence.ended(), Duration{})};
   events_.stall.keep_weightier({Stall::Kind::kTimer, self_, own_stall_});
   timing_.add(events_, now);
 }

@@ -43,8 +43,9 @@ struct RecoveryRecord {
   Duration resume{};  // until the last machine had resumed, other than those excused as frozen
   Duration waking{};  // until those had resumed too; this counts only towards the strict time
   RankId first_rank = 0;
-  NodeId last_machine = 0;        // to resume, of those not excused
-  Duration last_machine_stall{};  // how late its own timer was at the worst
+  NodeId last_machine = 0;          // to resume, of those not excused
+  Duration last_machine_stall{};    // how late its own timer was at the worst
+  Duration last_machine_silence{};  // for how much of the recovery it heard nothing on any link
   std::int64_t machines_excused = 0;
   Stall stall;
   // The fence of the first decision to resume. There are two only if the roots decided differently,

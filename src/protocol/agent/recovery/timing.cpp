@@ -70,6 +70,7 @@ void merge(RecoveryEvents& events, const RecoveryEvents& other) {
     events.resumed = other.resumed;
     events.last_machine = other.last_machine;
     events.last_machine_stall = other.last_machine_stall;
+    events.last_machine_silence = other.last_machine_silence;
   }
   if (is_later(other.strictly_resumed, events.strictly_resumed)) {
     events.strictly_resumed = other.strictly_resumed;
@@ -83,6 +84,11 @@ std::optional<std::size_t> earlier_root_of(const RecoveryEvents& events) {
   if (events.decided < events.first_root_decided) return 1;
   if (events.first_root_decided - kSimultaneous <= events.second_root_decided) return 0;
   return std::nullopt;
+}
+
+Duration part_within(Duration recovery, const RecoveryEvents::Silence& silence) {
+  const Duration until_its_end = recovery - std::clamp(silence.ended_before_resume, {}, recovery);
+  return std::clamp(silence.length, {}, until_its_end);
 }
 
 // The phases only divide the time up, so their borders may be moved to fit.
@@ -99,6 +105,7 @@ RecoveryRecord record_of(const RecoveryEvents& events, Time job_started) {
           .first_rank = std::max(events.first_rank, 0),
           .last_machine = events.last_machine,
           .last_machine_stall = events.last_machine_stall,
+          .last_machine_silence = part_within(resumed - began, events.last_machine_silence),
           .machines_excused = events.machines_excused,
           .stall = events.stall};
 }

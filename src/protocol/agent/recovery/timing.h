@@ -23,6 +23,11 @@ namespace sluice {
 
 // One recovery as some machines saw it. A moment that none of them saw is kNever.
 struct RecoveryEvents {
+  struct Silence {
+    Duration length{};
+    Duration ended_before_resume{};
+  };
+
   Time began = kNever;         // the first rejection; never too late, unlike most others
   Time root_stopped = kNever;  // the earlier root
   Time decided = kNever;       // the earlier root
@@ -31,6 +36,7 @@ struct RecoveryEvents {
   RankId first_rank = -1;  // whose rejection that was
   NodeId last_machine = 0;
   Duration last_machine_stall{};
+  Silence last_machine_silence;
   std::int64_t machines_excused = 0;
   Stall stall;
   Time first_root_decided = kNever;

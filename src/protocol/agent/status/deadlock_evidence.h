@@ -1,6 +1,6 @@
 // A job is deadlocked if all its ranks are blocked in MPI calls and no packet is in flight. This is
 // the evidence for that, summed over some ranks. It is gathered at different moments on different
-// machines, so it only raises the suspicion; docs/protocol-details.md has the proof that a status
+// machines, so it only raises the suspicion; docs/protocol.md has the proof that a status
 // poll then gives.
 #pragma once
 

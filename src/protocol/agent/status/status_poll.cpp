@@ -16,7 +16,7 @@ template <class Record>
 auto fixed_fields(Record& record) {
   return std::tie(record.began, record.alert, record.drain, record.resume, record.waking,
                   record.first_rank, record.last_machine, record.last_machine_stall,
-                  record.machines_excused, record.stall);
+                  record.last_machine_silence, record.machines_excused, record.stall);
 }
 
 // Of each list, as many of the newest recoveries as fit.
@@ -27,7 +27,7 @@ RecordBytes pack(const RecoveryAccount& account) {
     RecordBytes records;
     std::uint32_t count = 0;
     for (; count < list->size() && records.size() < kBytesPerList; ++count) {
-      const RecoveryRecord& record = list->rbegin()[count];
+      const RecoveryRecord& record = (*list)[list->size() - 1 - count];
       std::apply([&](const auto&... field) { (put_value(records, field), ...); },
                  fixed_fields(record));
       put_value(records, static_cast<std::uint32_t>(record.decisions.size()));

@@ -99,6 +99,17 @@ EVP_MAC_CTX* gmac_context(const OpenSslUse& openssl) {
   return context_of(own_gmac, openssl, [&] { return new_gmac_context(openssl); });
 }
 
+// For some lengths OpenSSL's Poly1305 leaves the upper halves of the vector registers in use, and
+// the program's SSE code then runs at half its speed until somebody clears them.
+#ifdef __x86_64__
+[[gnu::target("avx")]] void clear_upper_halves() { __builtin_ia32_vzeroupper(); }
+void tidy_vector_registers() {
+  if (__builtin_cpu_supports("avx")) clear_upper_halves();
+}
+#else
+void tidy_vector_registers() {}
+#endif
+
 FrameTag openssl_tag(const OpenSslUse& openssl, EVP_MAC_CTX* context, const Key& key,
                      const OSSL_PARAM* settings, ConstBytes message) {
   FrameTag tag;
@@ -106,6 +117,7 @@ FrameTag openssl_tag(const OpenSslUse& openssl, EVP_MAC_CTX* context, const Key&
   SLUICE_CHECK(openssl->init(context, raw(key.data()), key.size(), settings));
   SLUICE_CHECK(openssl->update(context, raw(message.data()), message.size()));
   SLUICE_CHECK(openssl->finish(context, raw(tag.data()), &tag_bytes, tag.size()));
+  tidy_vector_registers();
   return vouched_for(tag);
 }
 
@@ -150,6 +162,25 @@ const std::optional<IntelGcm>& intel_gcm() {
     return IntelGcm{manager->gcm256_pre, manager->gcm256_enc, multiplies_wide};
   }();
   return gcm;
+}
+
+// Where both multiply 128 bits at a time, OpenSSL starts later and then runs a third faster.
+bool intel_is_faster(ConstBytes message) {
+  constexpr std::size_t kLongMessageBytes = 32 * kKiB;
+  const std::optional<IntelGcm>& gcm = intel_gcm();
+  return gcm && (gcm->multiplies_wide || message.size() < kLongMessageBytes ||
+                 !gmac_context(OpenSslUse()));
+}
+
+// The library needs this alignment, but its header asks for it only if LINUX is defined.
+struct alignas(64) ExpandedKey : gcm_key_data {};
+
+FrameTag intel_gmac(const ExpandedKey& expanded, ConstBytes message, const Nonce& nonce) {
+  gcm_context_data context;
+  FrameTag tag;
+  intel_gcm()->seal(&expanded, &context, nullptr, nullptr, 0, raw(nonce.data()),
+                    raw(message.data()), message.size(), raw(tag.data()), tag.size());
+  return tag;
 }
 #endif
 
@@ -200,21 +231,31 @@ FrameTag poly1305(const Key& key, ConstBytes message) {
 
 FrameTag gmac(const Key& key, ConstBytes message, Nonce nonce) {
 #ifdef SLUICE_HAS_IPSEC_MB
-  // Where both multiply 128 bits at a time, OpenSSL starts later and then runs a third faster.
-  constexpr std::size_t kLongMessageBytes = 32 * kKiB;
-  const std::optional<IntelGcm>& gcm = intel_gcm();
-  if (gcm &&
-      (gcm->multiplies_wide || message.size() < kLongMessageBytes || !gmac_context(OpenSslUse()))) {
-    gcm_key_data expanded;
-    gcm_context_data context;
-    FrameTag tag;
-    gcm->expand_key(key.data(), &expanded);
-    gcm->seal(&expanded, &context, nullptr, nullptr, 0, raw(nonce.data()), raw(message.data()),
-              message.size(), raw(tag.data()), tag.size());
-    return tag;
+  if (intel_is_faster(message)) {
+    ExpandedKey expanded;
+    intel_gcm()->expand_key(key.data(), &expanded);
+    return intel_gmac(expanded, message, nonce);
   }
 #endif
   return portable_gmac(key, message, nonce);
+}
+
+Gmac::Gmac(const Key& key) : key_(key) {
+#ifdef SLUICE_HAS_IPSEC_MB
+  if (!intel_gcm()) return;
+  const auto expanded = std::make_shared<ExpandedKey>();
+  intel_gcm()->expand_key(key.data(), expanded.get());
+  expanded_ = expanded;
+#endif
+}
+
+FrameTag Gmac::tag(ConstBytes message, Nonce nonce) const {
+#ifdef SLUICE_HAS_IPSEC_MB
+  if (intel_is_faster(message)) {
+    return intel_gmac(*static_cast<const ExpandedKey*>(expanded_.get()), message, nonce);
+  }
+#endif
+  return portable_gmac(key_, message, nonce);
 }
 
 FrameTag portable_gmac(const Key& key, ConstBytes message, Nonce nonce) {

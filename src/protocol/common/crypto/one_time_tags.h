@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 
 #include "base/types.h"
 
@@ -28,6 +29,16 @@ FrameTag poly1305(const Key& key, ConstBytes message);
 
 // AES-256-GMAC. A key that is used more than once needs another nonce each time.
 FrameTag gmac(const Key& key, ConstBytes message, Nonce nonce = {});
+// The same for a key that tags many messages, which is expanded only once.
+class Gmac {
+ public:
+  explicit Gmac(const Key& key);
+  FrameTag tag(ConstBytes message, Nonce nonce) const;
+
+ private:
+  Key key_;
+  std::shared_ptr<const void> expanded_;  // if Intel's library is there
+};
 // OpenSSL's. gmac() uses it where Intel's library is missing, or is slower on this processor.
 FrameTag portable_gmac(const Key& key, ConstBytes message, Nonce nonce = {});
 // What can_make_tags() comes to where Intel's library is missing.

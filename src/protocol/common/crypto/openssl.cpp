@@ -34,6 +34,13 @@ void await_the_last_use() {
   }
 }
 
+bool hold_back_cleanup(void* library) {
+  if (OPENSSL_VERSION_MAJOR >= 4) return true;  // it has no exit handler, nor this function
+  auto* const before_cleanup =
+      reinterpret_cast<int (*)(void (*)())>(dlsym(library, "OPENSSL_atexit"));
+  return before_cleanup && before_cleanup(await_the_last_use);
+}
+
 // Only the thread that forked lives on in a child.
 void forget_other_threads() { uses.store(0); }
 
@@ -100,11 +107,10 @@ std::optional<OpenSsl> load() {
   };
   OpenSsl openssl{};
   decltype(&OPENSSL_init_crypto) initialize = nullptr;
-  decltype(&OPENSSL_atexit) before_cleanup = nullptr;
   const bool is_whole =
       library && find(initialize, "OPENSSL_init_crypto") &&
-      find(before_cleanup, "OPENSSL_atexit") && find(openssl.fetch_mac, "EVP_MAC_fetch") &&
-      find(openssl.free_mac, "EVP_MAC_free") && find(openssl.new_context, "EVP_MAC_CTX_new") &&
+      find(openssl.fetch_mac, "EVP_MAC_fetch") && find(openssl.free_mac, "EVP_MAC_free") &&
+      find(openssl.new_context, "EVP_MAC_CTX_new") &&
       find(openssl.free_context, "EVP_MAC_CTX_free") &&
       find(openssl.set_parameters, "EVP_MAC_CTX_set_params") &&
       find(openssl.init, "EVP_MAC_init") && find(openssl.update, "EVP_MAC_update") &&
@@ -121,8 +127,7 @@ std::optional<OpenSsl> load() {
   std::optional<StrictAllocations> strict;
   if (!is_foreign) strict.emplace(library);
   // If we are the first, there will be no cleanup at exit. If there has been one, this fails.
-  if (is_shunned || !initialize(OPENSSL_INIT_NO_ATEXIT, nullptr) ||
-      !before_cleanup(await_the_last_use)) {
+  if (is_shunned || !initialize(OPENSSL_INIT_NO_ATEXIT, nullptr) || !hold_back_cleanup(library)) {
     is_cleaning_up.store(true);
   }
   build_tables(openssl);

@@ -27,10 +27,6 @@ class Port {
   virtual void commit(const PacketHeader& header) = 0;
 
   virtual bool is_local(RankId rank) const = 0;  // on this machine
-  // Whether a message to another machine would now go straight there, and not through the agents.
-  virtual bool has_shortcut_for(RankId /*destination*/, std::size_t /*bytes*/) const {
-    return false;
-  }
   // Whether a rank on this machine is closed. False for others: their packets are trimmed later.
   virtual bool is_closed(RankId destination) const = 0;
   // Tells senders that unsolicited messages to this rank are being rejected.

@@ -57,6 +57,8 @@ struct OutgoingMessage {
   bool recalled = false;  // its receiver would rather fetch the rest than have it in chunks
 
   TagKey tag_key() const { return {context, tag}; }
+  // Whether it is a rendezvous that has no copy, so that a path may read the send's buffer.
+  bool is_read_from_program() const;
   bool is_in_lent_room() const { return !request && copy == kNoSlot; }
 };
 
@@ -132,6 +134,10 @@ struct SendRequest {
   std::uint64_t streamed_bytes = 0;
   ListHook<SendRequest> serving;  // the path's own
 };
+
+inline bool OutgoingMessage::is_read_from_program() const {
+  return rendezvous && request && !request->displaced_copy;
+}
 
 struct ReceiveRequest {
   Pattern pattern;

@@ -6,17 +6,27 @@
 namespace sluice {
 
 struct BulkLimits {
-  // Only a synchronous send can be this small and still wait for its receive.
+  // A shorter message gains more from sharing a system call with others than from saving copies.
   std::size_t least_bytes = 32 * kKiB;
   // A frame is tagged and then copied, so it should stay in the core's own cache between the two.
   std::size_t frame_bytes = 256 * kKiB;
+  // What a rank may have pushed on one connection that has not been received. 0: it never pushes.
+  std::size_t push_window_bytes = kMiB;
+  // Room for what all peers together push ahead of its receives, and how long that is kept.
+  std::size_t early_bytes = 4 * kMiB;
+  Duration early_lifetime = std::chrono::seconds(30);
   // A peer must have sent this much in large messages to be worth a dial.
   std::uint64_t bytes_worth_a_dial = kMiB;
   std::size_t most_connections = kMostConnectionsEachWay;
+  // What a connection has in flight should arrive within this time and two round trips, since a
+  // recovery waits for it. But it may always have `least_flight_bytes`. See flight_limit.h.
+  Duration drain_time = std::chrono::milliseconds(8);
+  std::size_t least_flight_bytes = 32 * kKiB;
   // A receive waits this long for each frame before it falls back on chunks.
   Duration timeout = std::chrono::seconds(1);
   // How long a release may wait if the sender has been told on the connection. It is the delay that
-  // a send suffers if the connection falls silent at just that moment.
+  // a send suffers if the connection falls silent at just that moment. A pushed envelope is
+  // announced within this time too.
   Duration release_delay = std::chrono::milliseconds(100);
   // A rank with no room for another connection closes those that have been idle for this long.
   Duration idle_lifetime = std::chrono::seconds(2);

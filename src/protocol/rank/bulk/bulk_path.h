@@ -15,7 +15,7 @@
 #include <vector>
 
 #include "protocol/common/packet.h"
-#include "protocol/rank/base/requests.h"
+#include "protocol/rank/bulk/pusher.h"
 
 namespace sluice {
 
@@ -27,9 +27,8 @@ namespace sluice {
 class BulkPath {
  public:
   // The endpoint. Only fetch() and advance() may call it.
-  class Owner {
+  class Owner : public Pusher::Owner {
    public:
-    virtual ~Owner() = default;
     // Gives a receive back, whole or not. Its first `arrived_bytes` are authentic.
     virtual void on_fetch_ended(ReceiveRequest& receive) = 0;
     // Optional: the path would now take what it has declined from this peer. The chunks that are
@@ -40,7 +39,7 @@ class BulkPath {
     // The send to this peer whose envelope had this id, if it is still exposed.
     virtual SendRequest* find_exposed(RankId peer, std::uint32_t id) = 0;
     // Optional: the receiver has all of it. This may complete the send ahead of its release.
-    virtual void on_fetched(SendRequest& send) = 0;
+    virtual void on_fetched(RankId peer, std::uint32_t id) = 0;
     // Sends a packet of the path's own on the channel of the header's destination and context.
     // False if there is no room or the job is stopped; advance() is called again when that has
     // changed.
@@ -69,6 +68,9 @@ class BulkPath {
 class BulkPaths {
  public:
   void add(std::unique_ptr<BulkPath> path) { paths_.push_back(std::move(path)); }
+  // One of the paths, or null.
+  Pusher* pusher() const { return pusher_; }
+  void push_on(Pusher& path) { pusher_ = &path; }
 
   void expose(SendRequest& send) const {
     for (const std::unique_ptr<BulkPath>& path : paths_) {
@@ -101,6 +103,7 @@ class BulkPaths {
 
  private:
   std::vector<std::unique_ptr<BulkPath>> paths_;
+  Pusher* pusher_ = nullptr;
 };
 
 }  // namespace sluice

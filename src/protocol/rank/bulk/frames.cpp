@@ -1,11 +1,20 @@
 #include "protocol/rank/bulk/frames.h"
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/check.h"
 #include "base/mark.h"
 
 namespace sluice::bulk {
+
+FrameHeader::Ids take_ids(std::vector<std::uint32_t>& ids) {
+  FrameHeader::Ids taken{};
+  const auto end = ids.begin() + std::min(std::ssize(ids), std::ssize(taken));
+  std::copy(ids.begin(), end, taken.begin());
+  ids.erase(ids.begin(), end);
+  return taken;
+}
 
 void FrameWriter::add(const FrameHeader& header, ConstBytes payload) {
   SLUICE_CHECK(has_room());
@@ -17,15 +26,25 @@ void FrameWriter::add(const FrameHeader& header, ConstBytes payload) {
   if (!payload.empty()) payload_tag_ = mac_.tag(payload);
 }
 
-std::optional<std::size_t> FrameWriter::write() {
-  if (is_idle()) return 0;
+void FrameWriter::move_payload(Bytes room) {
+  if (payload_.empty() || payload_.data() == room.data()) return;
+  SLUICE_CHECK(payload_.size() <= room.size());
+  const std::size_t written =
+      std::min(written_bytes_ - std::min(written_bytes_, header_bytes_), payload_.size());
+  std::memcpy(room.data() + written, payload_.data() + written, payload_.size() - written);
+  payload_ = room.first(payload_.size());
+}
+
+std::optional<std::size_t> FrameWriter::write(std::size_t most_bytes) {
+  if (is_idle() || most_bytes == 0) return 0;
   std::array pieces{ConstBytes(headers_).first(header_bytes_), payload_,
                     payload_.empty() ? ConstBytes() : ConstBytes(payload_tag_)};
   std::size_t skipped = written_bytes_;
   for (ConstBytes& piece : pieces) {
     const std::size_t bytes = std::min(skipped, piece.size());
-    piece = piece.subspan(bytes);
+    piece = piece.subspan(bytes, std::min(piece.size() - bytes, most_bytes));
     skipped -= bytes;
+    most_bytes -= piece.size();
   }
   const std::optional<std::size_t> taken = connections_.write(id_, pieces);
   written_bytes_ += taken.value_or(0);

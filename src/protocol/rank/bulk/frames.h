@@ -7,7 +7,10 @@
 // fails its check.
 #pragma once
 
+#include <vector>
+
 #include "protocol/common/crypto/frame_mac.h"
+#include "protocol/common/envelope.h"
 #include "protocol/common/rank_connections.h"
 
 namespace sluice::bulk {
@@ -16,18 +19,41 @@ struct FrameHeader {
   enum class Kind : std::uint32_t {
     kClearToSend = 1,  // receiver to sender: send `bytes` of the message, from `offset` on
     kData,     // sender to receiver: followed by `bytes` of it, from `offset` on, and their tag
-    kFetched,  // receiver to sender: all of it has arrived
+    kFetched,  // receiver to sender: it carries only `fetched`
     kTrial,  // receiver to sender: send `bytes` of filler. The answer has the same header, and them
+    kInvitation,  // receiver to sender: pushes are welcome, until the next trial
+    kPush,        // sender to receiver: an envelope, followed by the first `bytes` and their tag
+    kRefusal,     // sender to receiver: only a copy is left, so pull it in chunks
+  };
+  using Ids = std::array<std::uint32_t, 4>;  // filled up with zeros
+  struct Push {
+    std::uint64_t message_bytes = 0;
+    ContextId context = 0;
+    Tag tag = 0;
+    std::uint32_t sequence = 0;
+    std::uint32_t generation = 0;
+    Stamp stamp = 0;
+    std::uint16_t sender_waits = 0;  // it has made no copy
+    std::uint32_t unused = 0;
+
+    bool operator==(const Push&) const = default;
   };
 
   Kind kind = Kind::kClearToSend;
   std::uint32_t id = 0;  // from the message's envelope
   std::uint64_t offset = 0;
   std::uint64_t bytes = 0;
+  std::uint64_t pushes_seen = 0;  // so that a clear-to-send that has crossed a push can be told
+  Ids fetched{};   // receipts: these messages have arrived whole at the frame's writer
+  Ids finished{};  // the writer no longer keeps these of its own, so they need no release
+  Push push{};
 
   bool operator==(const FrameHeader&) const = default;
 };
-static_assert(sizeof(FrameHeader) == 24);
+static_assert(sizeof(FrameHeader) == 96 && std::has_unique_object_representations_v<FrameHeader>);
+
+// Removes as many from the front as a header has room for.
+FrameHeader::Ids take_ids(std::vector<std::uint32_t>& ids);
 
 inline constexpr std::size_t kSealedHeaderBytes = sizeof(FrameHeader) + link::kTagBytes;
 
@@ -37,11 +63,14 @@ class FrameWriter {
       : connections_(connections), id_(connection.id), mac_(connection.sending_key, 0) {}
 
   bool is_idle() const { return total_bytes() == 0; }
+  std::size_t unwritten_bytes() const { return total_bytes() - written_bytes_; }
   bool has_room() const { return payload_.empty() && header_bytes_ < headers_.size(); }
   // The payload must stay in place until the writer is idle, or is never used again.
   void add(const FrameHeader& header, ConstBytes payload = {});
+  // Copies what is left of the payload to the same offset in `room`, and goes on from there.
+  void move_payload(Bytes room);
   // How many bytes the connection took, or nothing if it is lost.
-  std::optional<std::size_t> write();
+  std::optional<std::size_t> write(std::size_t most_bytes = SIZE_MAX);
 
  private:
   std::size_t total_bytes() const {

@@ -2,11 +2,27 @@
 
 namespace sluice {
 
+bool TcpPath::is_for(const SendRequest& send) {
+  return send.data.bytes >= limits_.least_bytes && !port_.is_local(send.destination) &&
+         connections_.listen();
+}
+
+std::size_t TcpPath::room_for(const SendRequest& send) {
+  return is_for(send) ? sender_.room_for(send) : 0;
+}
+
+ConstBytes TcpPath::push(const SendRequest& send) {
+  const Time now = port_.now();
+  is_active_ = true;
+  return sender_.push(send, receiver_.take_receipts(send.destination, now), now);
+}
+
+void TcpPath::on_eager_message(const Envelope& envelope) {
+  if (!port_.is_local(envelope.source)) receiver_.on_eager_message(envelope, port_.now());
+}
+
 std::optional<std::uint64_t> TcpPath::expose(SendRequest& send) {
-  if (send.data.bytes < limits_.least_bytes || port_.is_local(send.destination) ||
-      !connections_.listen()) {
-    return std::nullopt;
-  }
+  if (!is_for(send)) return std::nullopt;
   ++exposed_sends_;
   is_active_ = true;
   return kKey;
@@ -45,7 +61,7 @@ bool TcpPath::advance() {
   progressed |= receiver_.advance(now, outlook);
   progressed |= sender_.advance(now, outlook);
   outlook.is_waiting |= exposed_sends_ > 0;
-  deadline_ = std::min(receiver_.deadline(), sender_.deadline());
+  outlook.wake_at = deadline_ = std::min(receiver_.deadline(now), sender_.deadline());
   is_active_ = outlook.is_waiting || outlook.can_go_on;
   connections_.expect(outlook);
   return progressed;

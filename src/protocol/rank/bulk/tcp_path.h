@@ -8,19 +8,16 @@
 
 namespace sluice {
 
-class TcpPath final : public BulkPath {
+class TcpPath final : public BulkPath, public Pusher {
  public:
-  // What an envelope says of a send that is exposed here. Its id is all that the receiver needs.
-  static constexpr std::uint64_t kKey = 1;
-
   TcpPath(const BulkLimits& limits, std::size_t eager_bytes, Port& port,
-          RankConnections& connections, Owner& owner, RankCounters& counters)
+          RankConnections& connections, BulkPath::Owner& owner, RankCounters& counters)
       : limits_(limits),
         eager_bytes_(eager_bytes),
         port_(port),
         connections_(connections),
         receiver_(limits_, connections, owner, counters),
-        sender_(limits_, connections, owner) {}
+        sender_(limits_, connections, owner, counters) {}
 
   std::optional<std::uint64_t> expose(SendRequest& send) override;
   void conceal(SendRequest& send) override;
@@ -29,7 +26,13 @@ class TcpPath final : public BulkPath {
   bool advance() override;
   Time deadline() const override { return deadline_; }
 
+  std::size_t room_for(const SendRequest& send) override;
+  ConstBytes push(const SendRequest& send) override;
+  void on_eager_message(const Envelope& envelope) override;
+
  private:
+  bool is_for(const SendRequest& send);
+
   const BulkLimits limits_;
   std::size_t eager_bytes_;
   Port& port_;

@@ -1,6 +1,7 @@
 #include "protocol/rank/bulk/tcp_receiver.h"
 
 #include "base/mark.h"
+#include "protocol/rank/base/window_traffic.h"
 
 namespace sluice::bulk {
 namespace {
@@ -13,12 +14,13 @@ constexpr Duration kAllowanceForStop = std::chrono::milliseconds(10);
 
 // A page fault inside a read would hold the socket's lock, and the kernel acknowledges nothing
 // while that is held, so a recovery would wait for it. Nor could the program's handler see such a
-// fault.
-void touch_pages(Bytes place) {
+// fault. A program may be looking at a window meanwhile, so there the bytes keep their values.
+void touch_pages(Bytes place, bool keeps_values) {
   constexpr std::size_t kSmallestPage = 4 * kKiB;
   volatile std::byte* const bytes = place.data();
-  for (std::size_t at = 0; at < place.size(); at += kSmallestPage) bytes[at] = std::byte{};
-  bytes[place.size() - 1] = std::byte{};
+  const auto touch = [&](std::size_t at) { bytes[at] = keeps_values ? bytes[at] : std::byte{}; };
+  for (std::size_t at = 0; at < place.size(); at += kSmallestPage) touch(at);
+  touch(place.size() - 1);
 }
 
 }  // namespace
@@ -27,16 +29,25 @@ void touch_pages(Bytes place) {
 // in chunks, and is offered again if the connection is ready before it has all arrived.
 bool TcpReceiver::fetch(ReceiveRequest& receive, Time now) {
   const RankId peer = receive.matched.source;
-  const auto source = std::ranges::find(sources_, peer, &Source::peer);
-  if (source == sources_.end()) {
+  Source* const source = source_of(peer);
+  if (fetch_from_push(receive, source, now)) return true;
+  if (!source) {
     note_unconnected(peer, receive.pulled_bytes, now);
     return false;
   }
   if (!source->is_busy() && health_.needs_trial(peer)) start_trial(*source, now);
-  if (source->is_on_trial) return false;
+  if (source->is_on_trial) {
+    if (source->push && source->push->receive == &receive) source->push->receive = nullptr;
+    return false;
+  }
   if (!source->is_busy()) source->last_progress = now;
   source->unpulled.push_back(receive);
   return true;
+}
+
+TcpReceiver::Source* TcpReceiver::source_of(RankId peer) {
+  const auto found = std::ranges::find(sources_, peer, &Source::peer);
+  return found == sources_.end() ? nullptr : &*found;
 }
 
 void TcpReceiver::note_unconnected(RankId peer, std::uint64_t bytes, Time now) {
@@ -66,13 +77,19 @@ void TcpReceiver::on_dial_ended(const RankConnection& connection, Time now) {
     SLUICE_MARK("bulk: a dial failed");
     return health_.on_error(connection.peer, now);
   }
-  Source& source = sources_.emplace_back(connections_, connection, now);
-  health_.needs_trial(source.peer) ? start_trial(source, now) : owner_.on_path_opened(source.peer);
+  Source& source = sources_.emplace_back(limits_, connections_, connection, now);
+  health_.needs_trial(source.peer) ? start_trial(source, now) : open(source);
+}
+
+void TcpReceiver::open(Source& source) {
+  source.invitation_is_due = limits_.push_window_bytes > 0;
+  owner_.on_path_opened(source.peer);
 }
 
 // If the writer is full, the connection has not been taking anything, and the trial times out.
 void TcpReceiver::start_trial(Source& source, Time now) {
   source.is_on_trial = true;
+  source.invitation_is_due = false;
   source.last_progress = now;
   if (source.writer.has_room()) source.writer.add(trial_header());
 }
@@ -83,8 +100,11 @@ FrameHeader TcpReceiver::trial_header() const {
 
 bool TcpReceiver::advance(Time now, RankConnections::Outlook& outlook) {
   bool progressed = false;
+  early_.expire(now);
   for (auto next = sources_.begin(); next != sources_.end();) {
     Source& source = *next;
+    if (now >= source.receipts.deadline()) source.receipts.clear();
+    progressed |= offer_envelopes_again(source);
     const Turn turn = take_turn(source, now);
     if (source.is_busy() && connections_.job_is_stopped()) {
       source.last_progress = now + kAllowanceForStop;
@@ -97,32 +117,42 @@ bool TcpReceiver::advance(Time now, RankConnections::Outlook& outlook) {
       continue;
     }
     outlook.can_go_on |= turn == Turn::kCanGoOn;
-    outlook.is_waiting |= source.is_busy() || !source.writer.is_idle();
+    outlook.is_waiting |=
+        source.is_busy() || !source.writer.is_idle() || !source.out_of_turn.empty();
     ++next;
   }
+  outlook.can_go_on |= std::exchange(has_rejected_, false);
   return progressed;
 }
 
+// Reading comes first, since the frame that is there may be a push of what would be asked for.
 TcpReceiver::Turn TcpReceiver::take_turn(Source& source, Time now) {
-  const Turn before = write_pulls(source);
-  if (before == Turn::kLost) return before;
   Turn reading = read_frame(source, now);
-  if (reading != Turn::kCanGoOn) return std::max(before, reading);
-  if (write_pulls(source) == Turn::kLost) return Turn::kLost;
   // With nothing left to pull, this finds the socket empty, and nobody has to come back for it.
-  if (!source.is_busy()) reading = std::max(Turn::kMoved, read_frame(source, now));
-  return reading;
+  if (reading == Turn::kCanGoOn && !source.is_busy()) {
+    reading = std::max(Turn::kMoved, read_frame(source, now));
+  }
+  return reading == Turn::kLost ? reading : std::max(reading, write_requests(source));
 }
 
-TcpReceiver::Turn TcpReceiver::write_pulls(Source& source) {
+TcpReceiver::Turn TcpReceiver::write_requests(Source& source) {
   FrameWriter& writer = source.writer;
   Turn turn = Turn::kNothing;
   while (true) {
+    if (writer.has_room() && std::exchange(source.invitation_is_due, false)) {
+      writer.add({Kind::kInvitation});
+    }
     while (!source.unpulled.empty() && writer.has_room()) {
       ReceiveRequest& receive = source.unpulled.pop_front();
-      writer.add({Kind::kClearToSend, receive.id, receive.arrived_bytes,
-                  receive.pulled_bytes - receive.arrived_bytes});
+      const bool is_arriving = source.push && source.push->receive == &receive;
+      const std::uint64_t offset =
+          std::max(receive.arrived_bytes, is_arriving ? source.push->bytes : 0);
+      writer.add({Kind::kClearToSend, receive.id, offset, receive.pulled_bytes - offset,
+                  source.pushes_seen});
       source.pulled.push_back(receive);
+    }
+    while (source.receipts.need_a_write(!source.pulled.empty()) && writer.has_room()) {
+      writer.add({.kind = Kind::kFetched, .fetched = source.receipts.take()});
     }
     const std::optional<std::size_t> written = writer.write();
     if (!written) return Turn::kLost;
@@ -132,14 +162,18 @@ TcpReceiver::Turn TcpReceiver::write_pulls(Source& source) {
 }
 
 TcpReceiver::Turn TcpReceiver::read_frame(Source& source, Time now) {
+  Turn turn = Turn::kNothing;
   while (true) {
     switch (source.reader.next()) {
       case FrameReader::Event::kNone:
-        return Turn::kNothing;
+        return turn;
       case FrameReader::Event::kLost:
         return Turn::kLost;
       case FrameReader::Event::kHeader:
-        on_header(source);
+        on_header(source, now);
+        // The sender can work on these while the payload is read and checked.
+        if (write_requests(source) == Turn::kLost) return Turn::kLost;
+        turn = Turn::kMoved;
         break;
       case FrameReader::Event::kPayload:
         on_payload(source, now);
@@ -148,12 +182,16 @@ TcpReceiver::Turn TcpReceiver::read_frame(Source& source, Time now) {
   }
 }
 
-void TcpReceiver::on_header(Source& source) {
+void TcpReceiver::on_header(Source& source, Time now) {
   const FrameHeader& header = source.reader.header();
+  for (const std::uint32_t id : header.fetched) {
+    if (id != 0) owner_.on_fetched(source.peer, id);
+  }
+  if (header.kind == Kind::kPush) return on_push_header(source, now);
+  if (header.kind == Kind::kRefusal) return on_refusal(source, header.id);
   if (source.is_on_trial) {
     require_of_peer(header == trial_header(), "frame that does not answer a trial");
-    source.scratch.resize(header.bytes);
-    return source.reader.expect_payload(source.scratch);
+    return source.reader.expect_payload(scratch_of(source, header.bytes));
   }
   const ReceiveRequest* receive = source.pulled.front();
   require_of_peer(
@@ -162,40 +200,59 @@ void TcpReceiver::on_header(Source& source) {
           header.bytes <=
               std::min<std::uint64_t>(limits_.frame_bytes, receive->pulled_bytes - header.offset),
       "frame that was not pulled");
-  if (receive->buffer.layout) source.scratch.resize(limits_.frame_bytes);
-  const Bytes place{
-      receive->buffer.layout ? source.scratch.data() : receive->buffer.base + header.offset,
-      header.bytes};
-  touch_pages(place);
-  source.reader.expect_payload(place);
+  source.reader.expect_payload(place_in(*receive, source, header.bytes));
+}
+
+void TcpReceiver::on_refusal(Source& source, std::uint32_t id) {
+  SLUICE_MARK("push: a copy had to be pulled in chunks");
+  ReceiveRequest* receive = source.pulled.find([&](const auto& each) { return each.id == id; });
+  require_of_peer(receive, "refusal of a message that was not pulled");
+  source.pulled.erase(*receive);
+  owner_.on_fetch_ended(*receive);
+}
+
+// For the receive's next bytes.
+Bytes TcpReceiver::place_in(const ReceiveRequest& receive, Source& source,
+                            std::size_t bytes) const {
+  if (receive.buffer.layout) return scratch_of(source, bytes);
+  const Bytes place{receive.buffer.base + receive.arrived_bytes, bytes};
+  touch_pages(place, receive.pattern.context == kWindowContext);
+  return place;
+}
+
+Bytes TcpReceiver::scratch_of(Source& source, std::size_t bytes) const {
+  source.scratch.resize(limits_.frame_bytes);
+  return Bytes(source.scratch).first(bytes);
 }
 
 void TcpReceiver::on_payload(Source& source, Time now) {
   source.last_progress = now;
-  if (std::exchange(source.is_on_trial, false)) {
+  if (!source.push && std::exchange(source.is_on_trial, false)) {
     SLUICE_MARK("bulk: a connection passed its trial");
     health_.on_trial_passed(source.peer);
-    return owner_.on_path_opened(source.peer);
+    return open(source);
   }
-  const std::uint64_t bytes = source.reader.header().bytes;
-  ReceiveRequest& receive = *source.pulled.front();
-  if (receive.buffer.layout) {
-    receive.buffer.write(receive.arrived_bytes, ConstBytes(source.scratch).first(bytes));
-  }
-  receive.arrived_bytes += bytes;
-  counters_.bulk_bytes_by_tcp += bytes;
   health_.on_data(source.peer);
   if (!std::exchange(source.has_delivered, true)) bytes_unconnected_.erase(source.peer);
-  if (receive.arrived_bytes < receive.pulled_bytes) return;
-  // This completes the send without the agents. But while the sender has more to send, a write for
-  // each short message would slow the stream down, and a release has time to arrive.
-  const bool is_worth_a_write =
-      source.pulled.size() == 1 || receive.pulled_bytes >= limits_.frame_bytes;
-  if (is_worth_a_write && source.writer.has_room()) {
-    source.writer.add({Kind::kFetched, receive.id});
+  if (source.push) return on_push_payload(source, now);
+  const std::uint64_t bytes = source.reader.header().bytes;
+  ReceiveRequest& receive = *source.pulled.front();
+  if (receive.buffer.layout) receive.buffer.write(receive.arrived_bytes, scratch_of(source, bytes));
+  receive.arrived_bytes += bytes;
+  counters_.bulk_bytes_by_tcp += bytes;
+  if (receive.arrived_bytes == receive.pulled_bytes) {
+    finish(source.pulled.pop_front(), /*sender_waits=*/true, now);
+  }
+  source.receipts.on_data(bytes);
+}
+
+// A receipt completes the send without the agents.
+void TcpReceiver::finish(ReceiveRequest& receive, bool sender_waits, Time now) {
+  if (Source* source = source_of(receive.matched.source)) {
+    source->receipts.add(receive.id, sender_waits, now);
     receive.sender_was_told = true;
   }
-  owner_.on_fetch_ended(source.pulled.pop_front());
+  owner_.on_fetch_ended(receive);
 }
 
 // A connection that had been working is dialled again at once. Each such try brings at least one
@@ -209,9 +266,12 @@ void TcpReceiver::on_lost(Source& source, Time now) {
   dial(source.peer);
 }
 
-Time TcpReceiver::deadline() const {
-  Time earliest = kNever;
-  for (const Source& source : sources_) earliest = std::min(earliest, deadline_of(source));
+Time TcpReceiver::deadline(Time now) const {
+  Time earliest = early_.deadline();
+  for (const Source& source : sources_) {
+    earliest = std::min(
+        {earliest, deadline_of(source), source.receipts.deadline(), next_offer_at(source, now)});
+  }
   return earliest;
 }
 
@@ -237,6 +297,7 @@ void TcpReceiver::disconnect(Source& source) {
   if (source.has_messages()) ++counters_.bulk_connections_lost;
   connections_.close(source.id);
   owner_.on_path_closed();
+  abandon_push(source);
   while (!source.pulled.empty()) owner_.on_fetch_ended(source.pulled.pop_front());
   while (!source.unpulled.empty()) owner_.on_fetch_ended(source.unpulled.pop_front());
 }

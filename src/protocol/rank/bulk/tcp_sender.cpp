@@ -5,12 +5,77 @@
 
 namespace sluice::bulk {
 
+using Kind = FrameHeader::Kind;
+
 void TcpSender::on_call(const RankConnection& connection, Time now) {
   // A peer dials again only when it has given up its last connection, whose reset may never come.
   for (Outlet& outlet : outlets_) {
     if (outlet.peer == connection.peer && outlet.id < connection.id) give_up(outlet);
   }
-  outlets_.emplace_back(connections_, connection, now);
+  outlets_.emplace_back(limits_, connections_, connection, now);
+}
+
+TcpSender::Outlet* TcpSender::outlet_for_pushes(RankId peer) {
+  const auto found = std::ranges::find_if(outlets_, [&](const Outlet& outlet) {
+    return outlet.peer == peer && outlet.may_push && !outlet.is_given_up;
+  });
+  return found == outlets_.end() ? nullptr : &*found;
+}
+
+std::size_t TcpSender::room_for(const SendRequest& send) {
+  Outlet* const outlet = outlet_for_pushes(send.destination);
+  if (!outlet || !outlet->writer.is_idle() || connections_.job_is_stopped()) return 0;
+  // Or else pushes could starve what the receiver has asked for.
+  if (outlet->last_frame_was_push && outlet->owes_frames()) return 0;
+  forget_finished(*outlet);
+  const std::size_t bytes = std::min<std::uint64_t>(send.data.bytes, limits_.frame_bytes);
+  return outlet->pushed_bytes() + bytes <= limits_.push_window_bytes ? bytes : 0;
+}
+
+ConstBytes TcpSender::push(const SendRequest& send, const FrameHeader::Ids& receipts, Time now) {
+  Outlet& outlet = *outlet_for_pushes(send.destination);
+  const OutgoingMessage& message = send.message;
+  const ConstBytes payload = payload_of(outlet, send, 0, message.bytes);
+  outlet.writer.add({.kind = Kind::kPush,
+                     .id = message.id,
+                     .bytes = payload.size(),
+                     .fetched = receipts,
+                     .finished = take_ids(outlet.finished),
+                     .push = {.message_bytes = message.bytes,
+                              .context = message.context,
+                              .tag = message.tag,
+                              .sequence = on_wire(message.transmission.sequence),
+                              .generation = on_wire(message.transmission.generation),
+                              .stamp = message.stamp,
+                              .sender_waits = send.exposed_on != nullptr}},
+                    payload);
+  outlet.pushed.push_back(
+      {message.id, outlet.pushes++, payload.size(), now + limits_.release_delay});
+  outlet.last_used = now;
+  outlet.last_frame_was_push = true;
+  write(outlet, now);
+  if (!outlet.writer.is_idle()) {
+    SLUICE_MARK("push: the connection did not take all of it at once");
+    outlet.scratch.resize(limits_.frame_bytes);
+    outlet.writer.move_payload(outlet.scratch);
+  }
+  return payload;
+}
+
+void TcpSender::forget_finished(Outlet& outlet) {
+  std::erase_if(outlet.pushed, [&](const Pushed& each) {
+    if (owner_.is_kept(outlet.peer, each.id)) return false;
+    outlet.finished.push_back(each.id);
+    return true;
+  });
+}
+
+void TcpSender::announce_overdue(Outlet& outlet, Time now) {
+  if (now < outlet.announce_at()) return;
+  forget_finished(outlet);
+  if (now < outlet.announce_at()) return;
+  for (Pushed& each : outlet.pushed) each.announce_at = kNever;
+  owner_.announce_pushes(outlet.peer);
 }
 
 void TcpSender::stop_serving(SendRequest& send) {
@@ -33,14 +98,21 @@ bool TcpSender::advance(Time now, RankConnections::Outlook& outlook) {
   bool progressed = false;
   for (Outlet& outlet : outlets_) {
     const bool has_read = read_requests(outlet);
-    const bool has_written = write_frame(outlet);
+    const bool has_written = write_frame(outlet, now);
     if (has_read || has_written) outlet.last_used = now;
     progressed |= has_read || has_written;
-    outlook.can_go_on |= has_written && !outlet.pulled.empty();
+    outlook.can_go_on |= has_written && (outlet.owes_frames() || !outlet.writer.is_idle());
+    outlook.next_send_needs_news |=
+        !outlet.writer.is_idle() || outlet.pushed_bytes() > limits_.push_window_bytes / 2;
     outlook.is_waiting |= !outlet.is_given_up && !outlet.writer.is_idle();
   }
   for (auto outlet = outlets_.begin(); outlet != outlets_.end();) {
+    announce_overdue(*outlet, now);
     if (outlet->is_given_up || now >= deadline_of(*outlet)) {
+      // The receiver cannot count a push that never reached it.
+      forget_finished(*outlet);
+      if (outlet->is_given_up && !outlet->pushed.empty()) ++counters_.bulk_connections_lost;
+      owner_.announce_pushes(outlet->peer);
       connections_.close(outlet->id);
       outlet = outlets_.erase(outlet);
     } else {
@@ -52,7 +124,10 @@ bool TcpSender::advance(Time now, RankConnections::Outlook& outlook) {
 
 Time TcpSender::deadline() const {
   Time earliest = kNever;
-  for (const Outlet& outlet : outlets_) earliest = std::min(earliest, deadline_of(outlet));
+  for (const Outlet& outlet : outlets_) {
+    earliest =
+        std::min({earliest, deadline_of(outlet), outlet.flight.retry_at(), outlet.announce_at()});
+  }
   return earliest;
 }
 
@@ -74,58 +149,94 @@ bool TcpSender::read_requests(Outlet& outlet) {
 }
 
 void TcpSender::on_request(Outlet& outlet, const FrameHeader& header) {
-  if (header.kind == FrameHeader::Kind::kTrial) return answer_trial(outlet, header);
-  SendRequest* send = owner_.find_exposed(outlet.peer, header.id);
-  if (header.kind == FrameHeader::Kind::kFetched) {
-    if (send) owner_.on_fetched(*send);
-    return;
+  switch (header.kind) {
+    case Kind::kClearToSend:
+      return on_clear_to_send(outlet, header);
+    case Kind::kFetched:
+      for (const std::uint32_t id : header.fetched) {
+        if (id != 0) owner_.on_fetched(outlet.peer, id);
+      }
+      return;
+    case Kind::kTrial:
+      outlet.trial_is_due = true;
+      outlet.may_push = false;
+      return;
+    case Kind::kInvitation:
+      outlet.may_push = true;
+      return;
+    default:
+      throw ProtocolViolation("frame of an unknown kind");
   }
-  require_of_peer(header.kind == FrameHeader::Kind::kClearToSend, "frame of an unknown kind");
+}
+
+void TcpSender::on_clear_to_send(Outlet& outlet, const FrameHeader& header) {
+  std::uint64_t offset = header.offset;
+  const auto pushed = std::ranges::find(outlet.pushed, header.id, &Pushed::id);
+  if (pushed != outlet.pushed.end() && pushed->number >= header.pushes_seen) {
+    SLUICE_MARK("push: it crossed a clear-to-send");
+    offset = std::max<std::uint64_t>(offset, pushed->bytes);
+    if (offset - header.offset >= header.bytes) return;
+  }
+  SendRequest* send = owner_.find_exposed(outlet.peer, header.id);
   if (!send) {
-    SLUICE_MARK("bulk: a clear-to-send came after its receiver had fallen back");
-    return give_up(outlet);
+    // If it is not kept, its receiver has had it in some other way since it asked.
+    if (owner_.is_kept(outlet.peer, header.id)) outlet.refusals_due.push_back(header.id);
+    return;
   }
   require_of_peer(header.offset < send->data.bytes && header.bytes > 0 &&
                       header.bytes <= send->data.bytes - header.offset,
                   "clear-to-send beyond the end of a message");
   stop_serving(*send);
   if (outlet.is_given_up) return;
-  send->streamed_bytes = header.offset;
+  send->streamed_bytes = offset;
   send->pulled_bytes = header.offset + header.bytes;
   outlet.pulled.push_back(*send);
 }
 
-// A receiver asks for a trial only when it has had all else that it asked for.
-void TcpSender::answer_trial(Outlet& outlet, const FrameHeader& header) const {
-  const ConstBytes filler = trial_filler(limits_.frame_bytes);
-  require_of_peer(header.bytes == filler.size() && outlet.writer.is_idle(), "trial out of turn");
-  outlet.writer.add(header, filler);
-}
-
-bool TcpSender::write_frame(Outlet& outlet) {
-  SendRequest* send = outlet.pulled.front();
-  if (outlet.is_given_up || (!send && outlet.writer.is_idle())) return false;
-  if (outlet.writer.is_idle()) start_frame(outlet, *send);
-  const std::optional<std::size_t> written = outlet.writer.write();
-  if (!written) {
-    give_up(outlet);
-  } else if (send && outlet.writer.is_idle() && send->streamed_bytes == send->pulled_bytes) {
+bool TcpSender::write_frame(Outlet& outlet, Time now) {
+  if (outlet.is_given_up || (!outlet.owes_frames() && outlet.writer.is_idle())) return false;
+  if (outlet.writer.is_idle()) start_frame(outlet);
+  const bool has_written = write(outlet, now);
+  const SendRequest* send = outlet.pulled.front();
+  if (send && outlet.writer.is_idle() && send->streamed_bytes == send->pulled_bytes) {
     outlet.pulled.pop_front();
   }
+  return has_written;
+}
+
+// True if anything happened.
+bool TcpSender::write(Outlet& outlet, Time now) {
+  const std::optional<std::size_t> written =
+      outlet.writer.write(outlet.flight.allow(outlet.writer.unwritten_bytes(), now));
+  written ? outlet.flight.on_written(*written, now) : give_up(outlet);
   return written != 0;
 }
 
-void TcpSender::start_frame(Outlet& outlet, SendRequest& send) const {
-  const std::uint64_t offset = send.streamed_bytes;
-  const std::size_t bytes =
-      std::min<std::uint64_t>(send.pulled_bytes - offset, limits_.frame_bytes);
-  if (send.data.layout) {
-    outlet.scratch.resize(limits_.frame_bytes);
-    send.data.read(offset, Bytes(outlet.scratch).first(bytes));
+void TcpSender::start_frame(Outlet& outlet) const {
+  outlet.last_frame_was_push = false;
+  if (!outlet.refusals_due.empty()) {
+    outlet.writer.add({Kind::kRefusal, outlet.refusals_due.back()});
+    return outlet.refusals_due.pop_back();
   }
-  const std::byte* payload = send.data.layout ? outlet.scratch.data() : send.data.base + offset;
-  outlet.writer.add({FrameHeader::Kind::kData, send.message.id, offset, bytes}, {payload, bytes});
-  send.streamed_bytes += bytes;
+  if (std::exchange(outlet.trial_is_due, false)) {
+    const ConstBytes filler = trial_filler(limits_.frame_bytes);
+    return outlet.writer.add({.kind = Kind::kTrial, .bytes = filler.size()}, filler);
+  }
+  SendRequest& send = *outlet.pulled.front();
+  const ConstBytes payload = payload_of(outlet, send, send.streamed_bytes, send.pulled_bytes);
+  outlet.writer.add({Kind::kData, send.message.id, send.streamed_bytes, payload.size()}, payload);
+  send.streamed_bytes += payload.size();
+}
+
+// As much of that part of the message as fits a frame.
+ConstBytes TcpSender::payload_of(Outlet& outlet, const SendRequest& send, std::uint64_t offset,
+                                 std::uint64_t end) const {
+  const std::size_t bytes = std::min<std::uint64_t>(end - offset, limits_.frame_bytes);
+  if (!send.data.layout) return {send.data.base + offset, bytes};
+  outlet.scratch.resize(limits_.frame_bytes);
+  const Bytes packed = Bytes(outlet.scratch).first(bytes);
+  send.data.read(offset, packed);
+  return packed;
 }
 
 }  // namespace sluice::bulk

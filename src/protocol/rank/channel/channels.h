@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <unordered_map>
 #include <vector>
 
 #include "protocol/rank/base/port.h"
@@ -19,11 +20,15 @@ inline Lane lane_of(ContextId context) { return static_cast<Lane>(context & 1); 
 // What a rank knows about one peer on one lane, in each direction. Its size is constant: however
 // much a peer has to send, the backlog stays with that peer.
 struct Channel {
-  Channel(RankId to, Lane on, std::uint64_t first_sequence)
-      : peer(to), lane(on), out(first_sequence), in(first_sequence) {}
+  Channel(RankId to, Lane on, const SentCounts& sent, const AcceptedCounts& accepted)
+      : peer(to), lane(on), out(sent), in(accepted) {}
+
+  // Whether its counts say all that there is to know. Any new state must be covered here.
+  bool is_idle() const;
 
   const RankId peer;
   const Lane lane;
+  std::uint64_t pins = 0;  // pointers that others keep to it, and that its state does not show
   Outbound out;
   Inbound in;
 
@@ -34,8 +39,9 @@ struct Channel {
   ListHook<Channel> to_examine{};      // Search
 };
 
-// Owns the channels. Most pairs of ranks never talk, so a channel is made on first use. It then
-// stays at its address for as long as the endpoint lives.
+// Owns the channels. Most pairs of ranks never talk, so a channel is made on first use. A rank
+// that has very many retires the idle ones, and keeps only their counts until they are used again.
+// That happens only as a packet arrives, and until then a channel stays at its address.
 //
 // The path to a peer may be full just when a packet is due, and a queue of such packets would have
 // no bound. So a packet that is due is only noted in its channel's state, and the channel is listed
@@ -47,19 +53,25 @@ class Channels {
       : port_(port),
         self_(config.self),
         counter_origin_(config.counter_origin),
+        retires_beyond_(config.channels_never_retired),
         table_(2 * static_cast<std::size_t>(config.ranks)) {}
 
   Channel& get(RankId peer, Lane lane) {
-    const std::size_t index = 2 * static_cast<std::size_t>(peer) + static_cast<std::size_t>(lane);
+    const std::size_t index = index_of(peer, lane);
     SLUICE_CHECK(peer >= 0 && index < table_.size());
     std::unique_ptr<Channel>& channel = table_[index];
-    if (!channel) [[unlikely]] {
-      auto made = std::make_unique<Channel>(peer, lane, counter_origin_);
-      in_use_.push_back(made.get());  // first, since it may find no memory
-      channel = std::move(made);
-    }
+    if (!channel) make(peer, lane);
     return *channel;
   }
+
+  // Call it for each packet that arrives. It spaces the sweeps so that each packet pays little.
+  bool is_time_to_retire() {
+    return in_use_.size() > retires_beyond_ && packets_until_sweep_-- == 0;
+  }
+  // Calls forget() for each channel just before it goes.
+  void retire_idle(FunctionRef<void(Channel&)> forget);
+  // The program's channels that have ever carried its messages are then all in use.
+  void revive_those_that_have_sent();
 
   using OutputQueue = OutputTurns<Channel, &Channel::with_output>;
   void note_output(Channel& channel) {
@@ -104,11 +116,24 @@ class Channels {
   const std::vector<const Channel*>& in_use() const { return in_use_; }
 
  private:
+  struct Counts {
+    SentCounts out;
+    AcceptedCounts in;
+  };
+
+  static std::size_t index_of(RankId peer, Lane lane) {
+    return 2 * static_cast<std::size_t>(peer) + static_cast<std::size_t>(lane);
+  }
+  [[gnu::cold]] void make(RankId peer, Lane lane);
+
   Port& port_;
   RankId self_;
   std::uint32_t counter_origin_;
+  std::size_t retires_beyond_;
   std::vector<std::unique_ptr<Channel>> table_;
   std::vector<const Channel*> in_use_;
+  std::unordered_map<std::size_t, Counts> retired_;  // by their places in the table
+  std::size_t packets_until_sweep_ = 0;
   OutputQueue with_output_;
   std::uint64_t packets_sent_ = 0;
 };

@@ -16,6 +16,15 @@ namespace sluice {
 
 class SenderFlush {
  public:
+  SenderFlush(std::uint32_t flushes, bool has_sent)
+      : requested_(flushes),
+        answered_(flushes),
+        last_(has_sent ? Last::kNeeded : Last::kNeedless) {}
+
+  bool is_idle() const { return requested_ == answered_ && last_ <= Last::kNeeded; }
+  std::uint32_t flushes() const { return requested_; }
+  bool has_sent() const { return last_ != Last::kNeedless; }
+
   // Returns its number. An answer also covers all earlier ones.
   std::uint32_t request() {
     is_due_ = true;
@@ -65,6 +74,8 @@ class SenderFlush {
 
 class ReceiverFlush {
  public:
+  bool is_idle() const { return !answer_is_due_ && last_ == Last::kNotYet; }
+
   void on_flush(std::uint32_t number) {
     number_ = number;
     answer_is_due_ = true;

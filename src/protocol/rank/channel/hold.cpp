@@ -22,12 +22,13 @@ const Grant& ReceiverHold::grant() const {
   return grant_;
 }
 
-void ReceiverHold::reject(std::uint64_t slots) {
+void ReceiverHold::reject(std::uint64_t slots, TagKey tag) {
   if (is_held()) {
     backlog_.slots += slots;
     return;
   }
-  backlog_ = {slots, slots};
+  backlog_ = {slots, slots, tag};
+  slots_since_report_ = 0;
   rejection_is_due_ = true;
   enter(State::kIdle);
 }
@@ -54,10 +55,13 @@ bool ReceiverHold::send_rejection(SendPacket send) {
 
 bool ReceiverHold::send_request(SendPacket send) {
   if (state_ == State::kGrantDue) {
-    const PacketHeader header{.kind = PacketKind::kGrant,
-                              .flags = grant_.rendezvous ? kRendezvous : PacketFlag{},
-                              .urgency = Urgency::kUrgent,
-                              .amount = grant_.slots};
+    PacketHeader header{.kind = PacketKind::kGrant,
+                        .flags = grant_.rendezvous ? kRendezvous : PacketFlag{},
+                        .urgency = Urgency::kUrgent,
+                        .tag = grant_.only_tag,
+                        .id = grant_.most_messages,
+                        .amount = grant_.slots};
+    if (grant_.only_tag != kAnyTag) header.flags |= kOneTag;
     if (!send(header)) return false;
     enter(State::kGrantSent);
   } else if (state_ == State::kQueryDue) {
@@ -75,12 +79,14 @@ bool ReceiverHold::send_request(SendPacket send) {
 void ReceiverHold::on_backlog_size(const BacklogSize& backlog) {
   require_of_peer(is_held() && !rejection_is_due_, "backlog report from an open channel");
   backlog_ = backlog;
+  slots_since_report_ = 0;
 }
 
 void ReceiverHold::on_granted_message(std::uint64_t slots) {
   require_of_peer(state_ == State::kGrantSent, "no such grant");
   require_of_peer(slots <= grant_.slots, "message beyond its grant");
   grant_.slots -= slots;
+  slots_since_report_ += slots;
 }
 
 ReceiverHold::EndedGrant ReceiverHold::on_grant_end(const BacklogSize& backlog) {
@@ -140,9 +146,14 @@ void SenderHold::end_query(bool found_a_match) {
   enter(State::kIdle);
 }
 
+bool SenderHold::grant_admits(std::uint64_t slots, Tag tag) const {
+  return slots <= grant().slots && (grant_.only_tag == kAnyTag || grant_.only_tag == tag);
+}
+
 void SenderHold::spend_slots(std::uint64_t slots) {
   SLUICE_CHECK(slots <= grant().slots);
   grant_.slots -= slots;
+  if (grant_.most_messages > 0 && --grant_.most_messages == 0) grant_.slots = 0;
 }
 
 void SenderHold::spend_envelope() {

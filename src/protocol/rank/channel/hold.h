@@ -32,6 +32,9 @@ inline constexpr Duration kReplyTimeout = std::chrono::milliseconds(25);
 struct Grant {
   std::uint64_t slots = 0;
   bool rendezvous = false;  // for its oldest message, whose data stays with it
+  // The sender stops early, so as not to fill the pool with what the program wants later.
+  std::uint32_t most_messages = 0;  // 0: any number
+  Tag only_tag = kAnyTag;
 };
 
 // Asks a held sender for its earliest message that fits the pattern.
@@ -44,6 +47,7 @@ struct Query {
 struct BacklogSize {
   std::uint64_t slots = 0;
   std::uint64_t oldest_slots = 0;  // for its oldest message alone; 0 if the backlog is empty
+  TagKey oldest_tag{};
 };
 
 // The receiver's end. The Receiver rejects messages and reports the sender's packets, Grants issues
@@ -72,9 +76,11 @@ class ReceiverHold {
   const Grant& grant() const;
   // What the sender was last heard to have waiting.
   const BacklogSize& backlog() const { return backlog_; }
+  // Whether all of that has come since. Only the sender's next report can confirm it.
+  bool seems_emptied() const { return slots_since_report_ >= backlog_.slots; }
 
   // Holds the channel, or adds to the backlog of one that is held already.
-  void reject(std::uint64_t slots);
+  void reject(std::uint64_t slots, TagKey tag);
   // The round is a number of the caller's, which comes back when the grant ends.
   void issue_grant(const Grant& grant, std::uint32_t round);
   void issue_query(const Query& query);
@@ -85,6 +91,7 @@ class ReceiverHold {
 
   void on_backlog_size(const BacklogSize& backlog);
   void on_granted_message(std::uint64_t slots);
+  void on_taken_message(std::uint64_t slots) { slots_since_report_ += slots; }
   EndedGrant on_grant_end(const BacklogSize& backlog);
   // Returns the query that was answered, or nothing if a grant has overridden it meanwhile.
   std::optional<Query> on_answer();
@@ -98,6 +105,7 @@ class ReceiverHold {
   bool rejection_is_due_ = false;
   std::uint32_t grant_round_ = 0;
   BacklogSize backlog_;
+  std::uint64_t slots_since_report_ = 0;  // of the messages that have left that backlog
   Grant grant_;
   Query query_;
 };
@@ -125,6 +133,7 @@ class SenderHold {
   void on_grant(const Grant& grant);
 
   void end_query(bool found_a_match);
+  bool grant_admits(std::uint64_t slots, Tag tag) const;
   void spend_slots(std::uint64_t slots);
   // A grant for an envelope is used up by that envelope.
   void spend_envelope();
@@ -162,9 +171,18 @@ class SenderHold {
 inline PacketHeader backlog_report(PacketKind kind, Urgency urgency, const BacklogSize& backlog) {
   return {.kind = kind,
           .urgency = urgency,
+          .context = backlog.oldest_tag.first,
+          .tag = backlog.oldest_tag.second,
           .id = static_cast<std::uint32_t>(backlog.oldest_slots),
           .amount = backlog.slots};
 }
-inline BacklogSize backlog_in(const PacketHeader& report) { return {report.amount, report.id}; }
+inline BacklogSize backlog_in(const PacketHeader& report) {
+  return {report.amount, report.id, {report.context, report.tag}};
+}
+
+inline Grant grant_in(const PacketHeader& header) {
+  return {header.amount, header.has(kRendezvous), header.id,
+          header.has(kOneTag) ? header.tag : kAnyTag};
+}
 
 }  // namespace sluice

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -18,14 +19,37 @@ namespace sluice {
 
 using PostedQueue = TaggedList<PostedEntry, &PostedEntry::hook>;
 
+// All that is left of an idle channel's receiving half.
+struct AcceptedCounts {
+  std::uint64_t next_sequence = 0;
+  std::uint32_t generation = 1;
+  std::uint32_t unacknowledged_slots = 0;
+};
+
 // How many messages have been accepted, and whether the sender has to be told. Every packet that
 // goes the other way carries that number, so an acknowledgement seldom needs a packet of its own.
 class Acknowledgements {
  public:
-  explicit Acknowledgements(std::uint64_t first_sequence) : next_sequence_(first_sequence) {}
+  explicit Acknowledgements(const AcceptedCounts& counts)
+      : next_sequence_(counts.next_sequence),
+        unacknowledged_slots_(counts.unacknowledged_slots),
+        generation_(counts.generation) {}
+
+  bool is_idle() const { return !ack_due_ && !cancel_ack_due_; }
+  AcceptedCounts counts() const {
+    return {next_sequence_, generation_, static_cast<std::uint32_t>(unacknowledged_slots_)};
+  }
 
   // The `ack` field of a packet to the sender.
   std::uint32_t next_expected() const { return on_wire(next_sequence_); }
+
+  // How many messages must be accepted before this one. Negative if it has been accepted itself.
+  std::int32_t messages_before(std::uint32_t sequence) const {
+    return static_cast<std::int32_t>(sequence - next_expected());
+  }
+  // As in the sender's Transmission.
+  std::uint32_t generation() const { return generation_; }
+  void on_rejection() { ++generation_; }
 
   // Accepts a message, which must be the next one, and returns its number in full.
   std::uint64_t accept(std::uint32_t sequence) {
@@ -69,6 +93,7 @@ class Acknowledgements {
 
   std::uint64_t next_sequence_;
   std::uint64_t unacknowledged_slots_ = 0;
+  std::uint32_t generation_ = 1;
   std::optional<Urgency> ack_due_;
   std::optional<CancelAck> cancel_ack_due_;
 };
@@ -76,13 +101,19 @@ class Acknowledgements {
 // This peer's share of MPI's two queues.
 class MatchQueues {
  public:
+  bool is_idle() const { return unexpected_.empty() && posted_.empty(); }
   bool has_posted() const { return !posted_.empty(); }
+  // A guess at how many of its messages in the pool the program will take next. Older ones may lie
+  // there for a later phase, and count only once the program has taken the oldest.
+  std::uint64_t stock() const { return stock_; }
+  void doubt_stock() { stock_ = 0; }
 
  private:
   friend class Matcher;
 
   TaggedList<UnexpectedMessage, &UnexpectedMessage::in_channel> unexpected_;
   PostedQueue posted_;  // the receives and probes that name this peer
+  std::uint64_t stock_ = 0;
 };
 
 // The receives that are matched, and whose data is still with this peer. Each one is first offered
@@ -150,13 +181,18 @@ class SearchState {
 };
 
 struct Inbound {
-  explicit Inbound(std::uint64_t first_sequence) : acks(first_sequence) {}
+  explicit Inbound(const AcceptedCounts& counts) : acks(counts) {}
+
+  bool is_idle() const {
+    return queues.is_idle() && !hold.is_held() && acks.is_idle() && delivery.is_idle() &&
+           flush.is_idle();
+  }
 
   Acknowledgements acks;
   MatchQueues queues;
   ReceiverHold hold;
   DeliveryState delivery;
-  SearchState search;
+  std::unique_ptr<SearchState> search;  // null until a receive or a probe needs the backlog
   ReceiverFlush flush;
 };
 

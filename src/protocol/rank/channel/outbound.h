@@ -17,6 +17,14 @@ inline std::uint64_t pool_slots(const OutgoingMessage& message) {
   return SlotArena::slots_for(message.rendezvous ? 0 : message.bytes);
 }
 
+// All that is left of an idle channel's sending half.
+struct SentCounts {
+  std::uint64_t next_sequence = 0;
+  std::uint64_t generation = 1;
+  std::uint32_t flushes = 0;
+  bool has_sent = false;
+};
+
 // The messages that the receiver has not accepted yet, in the order in which the program sent them.
 //
 // The older ones are in flight: they have been transmitted, and neither acknowledged nor rejected.
@@ -25,14 +33,19 @@ inline std::uint64_t pool_slots(const OutgoingMessage& message) {
 // them: each lies in its request or in a copy.
 class SendQueue {
  public:
-  explicit SendQueue(std::uint64_t first_sequence) : next_sequence_(first_sequence) {}
+  explicit SendQueue(const SentCounts& counts)
+      : next_sequence_(counts.next_sequence), generation_(counts.generation) {}
+
+  bool is_idle() const { return unsent_.empty() && in_flight_.empty() && !ack_request_is_due_; }
+  Transmission next_transmission() const { return {next_sequence_, generation_}; }
 
   OutgoingMessage* oldest_unsent() const { return unsent_.front(); }
   OutgoingMessage* newest_unsent() const { return unsent_.back(); }
   OutgoingMessage* earliest_unsent(const Pattern& pattern) { return unsent_.earliest_for(pattern); }
   TagRange unused_tags_around(TagKey key) { return unsent_.unused_tags_around(key); }
   BacklogSize backlog() const {
-    return {unsent_slots_, unsent_.empty() ? 0 : pool_slots(*unsent_.front())};
+    if (unsent_.empty()) return {};
+    return {unsent_slots_, pool_slots(*unsent_.front()), unsent_.front()->tag_key()};
   }
   bool has_in_flight() const { return !in_flight_.empty(); }
   bool has_cancelling_in_flight() const;
@@ -54,6 +67,11 @@ class SendQueue {
     OutgoingMessage& message = number_oldest();
     message.place = Place::kInFlight;
     in_flight_.push_back(message);
+  }
+  // The same, but on a connection. The channel's ordinary path has yet to carry its envelope.
+  void push_oldest() {
+    transmit_oldest();
+    ++unannounced_;
   }
   // It has been transmitted under a grant. It cannot be refused, so it leaves the queue at once.
   OutgoingMessage& resend_oldest() {
@@ -82,10 +100,17 @@ class SendQueue {
   void on_ack(std::uint32_t next_expected, Accepted accepted) {
     const std::uint32_t still_in_flight = next_sequence() - next_expected;
     require_of_peer(static_cast<std::int32_t>(still_in_flight) >= 0, "ack for nothing sent");
+    unannounced_ = std::min(unannounced_, still_in_flight);
     while (in_flight_.size() > still_in_flight) accepted(in_flight_.pop_front());
   }
   // After a rejection, makes all that is in flight unsent again, and passes each to refused().
   void rewind(FunctionRef<void(OutgoingMessage&)> refused);
+
+  // Pushed messages are announced on request, or when another packet is to follow them.
+  bool has_unannounced() const { return unannounced_ > 0; }
+  bool request_announcement() { return announcement_is_due_ = has_unannounced(); }
+  OutgoingMessage* next_to_announce() const;
+  void on_announced() { announcement_is_due_ &= --unannounced_ > 0; }
 
   // Receivers acknowledge lazily. This has the receiver asked to do it now.
   void request_ack() { ack_request_is_due_ = true; }
@@ -106,7 +131,9 @@ class SendQueue {
   MessageList in_flight_;
   std::uint64_t unsent_slots_ = 0;
   std::uint64_t next_sequence_;
-  std::uint64_t generation_ = 1;  // each rejection starts a new one
+  std::uint64_t generation_;       // each rejection starts a new one
+  std::uint32_t unannounced_ = 0;  // they are the newest of those in flight
+  bool announcement_is_due_ = false;
   bool ack_request_is_due_ = false;
 };
 
@@ -140,6 +167,10 @@ class CancelRequests {
 
 // The rendezvous messages that the receiver has matched.
 class RendezvousState {
+ public:
+  bool is_idle() const { return streaming_.empty() && releases_to_come_ == 0; }
+
+ private:
   friend class Sender;
 
   MessageList streaming_;               // cleared to send, in the order in which they were
@@ -149,7 +180,17 @@ class RendezvousState {
 };
 
 struct Outbound {
-  explicit Outbound(std::uint64_t first_sequence) : queue(first_sequence) {}
+  explicit Outbound(const SentCounts& counts)
+      : queue(counts), flush(counts.flushes, counts.has_sent) {}
+
+  bool is_idle() const {
+    return queue.is_idle() && rendezvous.is_idle() && cancels.is_idle() && !hold.is_held() &&
+           flush.is_idle();
+  }
+  SentCounts counts() const {
+    const Transmission next = queue.next_transmission();
+    return {next.sequence, next.generation, flush.flushes(), flush.has_sent()};
+  }
 
   SendQueue queue;
   RendezvousState rendezvous;

@@ -23,10 +23,11 @@ class OutputTurns {
 
   template <class Emit>
   void serve(Emit emit) {
+    if (empty()) return;
     // Each rank of this machine has an inbox of its own, so a full one says nothing of the others.
     serve(local_, std::numeric_limits<std::size_t>::max(), emit);
     // Thousands of channels may share the full outbox, and the rank is woken when that has room. A
-    // few are tried nevertheless, since they may have shortcuts.
+    // few are tried nevertheless, since they may have lanes.
     serve(remote_, 8, emit);
   }
 

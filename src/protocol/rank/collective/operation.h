@@ -133,6 +133,7 @@ class Operation {
     const bool tells_more = mismatch_ == Mismatch::kOtherStamp && mismatch == Mismatch::kTooLong;
     if (is_sound() || tells_more) mismatch_ = mismatch;
   }
+  void check_length(std::uint64_t bytes, std::uint64_t expected, bool may_be_short = false);
   // A rank's message to itself.
   void copy_own(const View& from, const View& to, bool may_be_short = false);
 
@@ -143,7 +144,6 @@ class Operation {
   Tag tag() const { return serial_.tag; }
   // An empty message holds nothing that other lengths could misplace.
   Stamp stamp_for(std::uint64_t bytes) const { return bytes > 0 ? stamp_ : serial_.history; }
-  void check_length(std::uint64_t bytes, std::uint64_t expected, bool may_be_short);
 
   const Team* team_;
   Endpoint& endpoint_;

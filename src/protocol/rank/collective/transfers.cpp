@@ -12,16 +12,6 @@ void Transfers::send_own(int peer, const View& data) {
   send(peer, data, operation_.stamp_for(data.bytes()), operation_.tuning().send_mode);
 }
 
-void Transfers::send_slice(int peer, const View& data) {
-  const Team& team = operation_.team();
-  const RankRange site = team.site(team.own_site());
-  const bool spares_the_agent =
-      data.bytes() >= team.tuning().rendezvous_bytes && site.size() > 1 && !site.contains(peer) &&
-      !operation_.endpoint_.has_shortcut_for(team.job_rank(peer), data.bytes());
-  send_unless_spoilt(peer, data,
-                     spares_the_agent ? SendMode::kSynchronous : team.tuning().send_mode);
-}
-
 // After a mismatch our data may be wrong. Sending none of it passes the error on, and the stamp
 // does so where the receiver expects none.
 void Transfers::send_unless_spoilt(int peer, const View& data, SendMode mode) {
@@ -37,7 +27,10 @@ void Transfers::send(int peer, const View& data, Stamp stamp, SendMode mode) {
   send.tag = operation_.tag();
   send.stamp = stamp;
   send.data = slot.data.buffer();
-  send.mode = mode;
+  const Team& team = operation_.team();
+  const bool waits = waits_for_receivers_ && data.bytes() >= team.tuning().uncopied_bytes &&
+                     team.site(team.own_site()).contains(peer);
+  send.mode = waits ? SendMode::kSynchronous : mode;
   send.listener = operation_.listener_;
   start(send);
 }

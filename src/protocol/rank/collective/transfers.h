@@ -26,12 +26,14 @@ class Transfers {
         capacity_(capacity),
         storage_(operation.pool(), capacity * sizeof(Slot)) {}
 
+  // For an exchange, in which no rank can run ahead anyway. Long messages within the site then wait
+  // for their receives, which spares them a copy.
+  void wait_for_receivers() { waits_for_receivers_ = operation_.tuning().ranks_spin; }
+
   // There must be room for these.
   void send(int peer, const View& data);
   // For the program's own data, or an invitation to send, which no mismatch can have spoilt.
   void send_own(int peer, const View& data);
-  // For when every rank of the site sends at once, and the receives are posted or about to be.
-  void send_slice(int peer, const View& data);
   void receive(int peer, const View& buffer, bool may_be_short = false);
 
   // Until all but the newest `pending` are done.
@@ -73,6 +75,7 @@ class Transfers {
   int oldest_ = 0;
   int pending_ = 0;
   int tolerated_ = 0;
+  bool waits_for_receivers_ = false;
 };
 
 }  // namespace sluice::collective

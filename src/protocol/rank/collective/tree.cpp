@@ -45,6 +45,14 @@ void join_site(const Team& team, int root, int radix, int& parent, Branches& chi
         children, peers);
 }
 
+// The units are counted from the root's.
+void join_heap(const Tier& tier, const auto& rank_at, int& parent, Branches& children) {
+  const int place = tier.own_unit;
+  if (place > 0) parent = rank_at((place - 1) / tier.radix);
+  const int last = std::min((place + 1) * tier.radix, tier.units - 1);
+  for (int next = last; next > place * tier.radix; --next) children.push_back({rank_at(next), {}});
+}
+
 void build(Tree& tree, const Team& team, int root, Branches* peers) {
   const Tuning& tuning = team.tuning();
   const int radix = tuning.ranks_spin ? tuning.spinning_radix : tuning.local_radix;
@@ -70,19 +78,24 @@ Tree::Tree(const Team& team, int root) { build(*this, team, root, nullptr); }
 Tree::Tree(const Team& team) { build(*this, team, 0, &peers); }
 
 Pipeline::Pipeline(const Team& team, int root, int fan_out) {
-  join_site(team, root, team.tuning().local_radix, parent, children, nullptr);
+  if (team.tuning().ranks_spin) {
+    // Such a rank copies each piece for each of its children, so it has few.
+    const RankRange site = team.site(team.own_site());
+    const int leader = leader_of(site, root) - site.first;
+    const auto rank_at = [&](int place) { return site.first + (leader + place) % site.size(); };
+    const int place = (team.self() - site.first - leader + site.size()) % site.size();
+    join_heap({site.size(), place, 2}, rank_at, parent, children);
+  } else {
+    join_site(team, root, team.tuning().local_radix, parent, children, nullptr);
+  }
   if (parent != kNobody || fan_out == 0) return;
-  // The sites form a heap, counted from the root's.
   const int sites = team.sites();
   const int root_site = team.site_of(root);
   const auto leader_at = [&](int place) {
     return leader_of(team.site((root_site + place) % sites), root);
   };
   const int place = (team.own_site() - root_site + sites) % sites;
-  if (place > 0) parent = leader_at((place - 1) / fan_out);
-  for (int next = std::min((place + 1) * fan_out, sites - 1); next > place * fan_out; --next) {
-    next_sites.push_back({leader_at(next), {}});
-  }
+  join_heap({sites, place, fan_out}, leader_at, parent, next_sites);
   joins_sites = sites > 1;
 }
 

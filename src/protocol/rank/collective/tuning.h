@@ -28,17 +28,18 @@ struct Tuning {
   // within one in pieces that are worth waking every rank for.
   std::size_t crossing_bytes = 64 * kKiB;
   std::size_t fan_out_bytes = 256 * kKiB;
+  // Ranks that spin need no waking, and their tree is deeper.
+  std::size_t fan_out_piece() const { return ranks_spin ? piece_bytes : fan_out_bytes; }
   // With enough data for every rank of a site, each rank carries pieces of this size.
   std::size_t stripe_bytes = 128 * kKiB;
-  // Between machines, the slices of a long reduction go by rendezvous from this size on. They can
-  // then travel from rank to rank, where eager ones would all pass through one agent. One that
-  // fits a datagram passes the agents by in any case, and stays eager.
-  std::size_t rendezvous_bytes = 32 * kKiB;
 
   // Blocks up to these sizes are bundled and forwarded, as long as a bundle fits in a segment.
   std::size_t bundled_gather_bytes = 2 * kKiB;
   std::size_t bundled_allgather_bytes = 8 * kKiB;
   std::size_t bundled_alltoall_bytes = 256;
+
+  // In an exchange within a site, a handshake costs less than keeping a copy of this much.
+  std::size_t uncopied_bytes = 32 * kKiB;
 
   // How many peers a rank deals with at once when it has to deal with all.
   int window = 32;

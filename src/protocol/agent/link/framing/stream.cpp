@@ -64,6 +64,7 @@ Stream::News Stream::on_bytes(ConstBytes bytes, Time now) {
 }
 
 bool Stream::on_frame(const FrameHeader& header, ConstBytes records, News& news, Time now) {
+  context_.total_silence.on_frame(now);
   news.had_frame = true;
   news.had_fresh_frame |= !(header.flags & kMayHaveQueued);
   // After a cut in one direction, both ends then reach their limits at about the same time.

@@ -1,6 +1,7 @@
 #include "protocol/rank/channel/receiving/delivery.h"
 
 #include "base/mark.h"
+#include "protocol/rank/base/window_traffic.h"
 
 namespace sluice {
 namespace {
@@ -54,8 +55,8 @@ void Delivery::on_fetch_ended(ReceiveRequest& receive) {
   --fetches_running_;
   --state.on_paths_;
   // The sender of a held channel ignores the news if it has not read the take yet.
-  if (receive.sender_was_told && !channel.in.hold.is_held() &&
-      state.releases_due_.size() < kMostDeferredReleases) {
+  if (receive.sender_was_told && !is_from_window_server(receive.matched) &&
+      !channel.in.hold.is_held() && state.releases_due_.size() < kMostDeferredReleases) {
     defer_release(channel, receive.id);
     return complete(receive, receive.matched);
   }
@@ -65,15 +66,21 @@ void Delivery::on_fetch_ended(ReceiveRequest& receive) {
 
 void Delivery::defer_release(Channel& channel, std::uint32_t id) {
   SLUICE_MARK("delivery: a release was deferred");
-  if (deferred_.empty()) deferred_until_ = port_.now() + release_delay_;
-  deferred_.push_back({&channel, id});
+  ++channel.pins;
+  deferred_.push_back({&channel, id, port_.now() + release_delay_});
   if (deferred_.size() == kMostDeferredReleases) send_deferred_releases();
+}
+
+void Delivery::drop_release(RankId peer, std::uint32_t id) {
+  std::erase_if(deferred_,
+                [&](const Release& each) { return each.id == id && each.channel->peer == peer; });
 }
 
 void Delivery::send_deferred_releases() {
   for (const Release& release : deferred_) {
     release.channel->in.delivery.releases_due_.push_back(release.id);
     channels_.note_output(*release.channel);
+    --release.channel->pins;
   }
   deferred_.clear();
 }
@@ -105,8 +112,9 @@ bool Delivery::send_due(Channel& channel) {
     const std::uint64_t offset = receive->arrived_bytes;
     const bool needs_data = offset < receive->pulled_bytes;
     const bool resumes = needs_data && offset > 0;
+    const bool is_urgent = needs_data || is_from_window_server(receive->matched);
     const PacketHeader header{.kind = PacketKind::kClearToSend,
-                              .urgency = needs_data ? Urgency::kUrgent : Urgency::kNormal,
+                              .urgency = is_urgent ? Urgency::kUrgent : Urgency::kNormal,
                               .id = receive->id,
                               .amount = needs_data ? receive->pulled_bytes : 0};
     const auto fill = [&](Bytes payload) {

@@ -28,6 +28,12 @@ class Delivery {
         paths_(paths),
         counters_(counters) {}
 
+  // A peer whose messages are long enough to be pushed may be worth a connection.
+  void note_packet(const PacketHeader& header, ConstBytes payload) const {
+    if (payload.size() < least_bulk_bytes_ || header.has(kRendezvous)) return;
+    if (Pusher* pusher = paths_.pusher()) pusher->on_eager_message(header.envelope());
+  }
+
   void from_packet(ReceiveRequest& receive, const Envelope& envelope, ConstBytes data);
   // The data is still with the sender. One of the paths fetches it, or else it is pulled in chunks.
   void from_sender(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id,
@@ -44,10 +50,11 @@ class Delivery {
   // If a path has told the sender already, the release matters only in case that news was lost. So
   // such releases are deferred, and sent together.
   void send_deferred_releases();
+  void drop_release(RankId peer, std::uint32_t id);
   void advance() {
-    if (!deferred_.empty() && port_.now() >= deferred_until_) send_deferred_releases();
+    if (!deferred_.empty() && port_.now() >= deadline()) send_deferred_releases();
   }
-  Time deadline() const { return deferred_.empty() ? kNever : deferred_until_; }
+  Time deadline() const { return deferred_.empty() ? kNever : deferred_.front().due; }
 
   void on_chunk(Channel& channel, const PacketHeader& header, ConstBytes data);
   // Sends the channel's releases, clear-to-sends and recall. False if the path filled first.
@@ -57,6 +64,7 @@ class Delivery {
   struct Release {
     Channel* channel;
     std::uint32_t id;
+    Time due;
   };
 
   void defer_release(Channel& channel, std::uint32_t id);
@@ -70,7 +78,6 @@ class Delivery {
   RankCounters& counters_;
   std::uint64_t fetches_running_ = 0;
   std::vector<Release> deferred_;
-  Time deferred_until_{};
 };
 
 // The payload of a packet with kRendezvous, or of a clear-to-send that has an offset.

@@ -46,4 +46,11 @@ std::uint64_t Episode::backlog_slots() const {
   return slots;
 }
 
+bool Episode::backlogs_seem_emptied() const {
+  for (const Channel* channel = held_.front(); channel; channel = HeldChannels::next(*channel)) {
+    if (!channel->in.hold.seems_emptied()) return false;
+  }
+  return true;
+}
+
 }  // namespace sluice

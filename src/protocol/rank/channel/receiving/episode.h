@@ -26,6 +26,7 @@ class Episode {
   void on_recovered() { awaiting_recovery_ = false; }
   // What the held senders were last heard to have waiting.
   std::uint64_t backlog_slots() const;
+  bool backlogs_seem_emptied() const;
   // What the counter still lacks. A job can end before its last held channel has been reopened.
   Duration held_so_far() const { return held_.empty() ? Duration() : port_.now() - changed_at_; }
 

@@ -8,15 +8,13 @@ namespace {
 constexpr std::uint64_t kLargestHeadroom = 2 * kMiB / SlotArena::kSlotBytes;
 // A smaller share than this is not worth a round trip.
 constexpr std::uint64_t kWorthwhileGrant = 64 * kKiB / SlotArena::kSlotBytes;
-constexpr std::uint64_t kNamedReceivesToFollow = 16;
 
 }  // namespace
 
 Grants::Grants(const SlotArena& pool, Channels& channels)
     : pool_(pool),
       channels_(channels),
-      headroom_(std::min(pool.capacity() / 16, kLargestHeadroom)),
-      named_in_a_row_(kNamedReceivesToFollow) {}
+      headroom_(std::min(pool.capacity() / 16, kLargestHeadroom)) {}
 
 std::uint64_t Grants::unreserved(std::uint64_t kept_back) const {
   const std::uint64_t free = pool_.free() - reserved_;
@@ -25,62 +23,41 @@ std::uint64_t Grants::unreserved(std::uint64_t kept_back) const {
 
 bool Grants::admits(Lane lane, std::uint64_t slots, bool in_episode) const {
   if (lane == Lane::kCollective) return slots <= unreserved(0);
-  if (in_episode && !waiting_.empty()) return false;  // freed slots go to held channels first
+  if (in_episode && !line_.empty()) return false;  // freed slots go to held channels first
   return slots <= unreserved(headroom_);
 }
 
 bool Grants::is_scarce() const {
-  return !waiting_.empty() || unreserved(headroom_) < pool_.capacity() / 8;
+  return !line_.empty() || unreserved(headroom_) < pool_.capacity() / 8;
 }
 
 PoolPressure Grants::pressure(bool program_is_away) const {
   constexpr std::uint64_t kMoreThanCanBeOnItsWay = 16 * kMiB / SlotArena::kSlotBytes;
-  if (!waiting_.empty()) return PoolPressure::kHigh;  // too late, and resends need the credit
+  if (!line_.empty()) return PoolPressure::kHigh;  // too late, and resends need the credit
   const std::uint64_t room = unreserved(headroom_);
   if (room >= kMoreThanCanBeOnItsWay) return PoolPressure::kLow;
   return program_is_away && room < headroom_ ? PoolPressure::kCritical : PoolPressure::kHigh;
 }
 
+void Grants::on_held(Channel& channel) {
+  if (held_channels() == 0) line_.forget_habits();
+  channel.in.queues.doubt_stock();
+  enqueue(channel);
+}
+
 void Grants::enqueue(Channel& channel) {
-  const Turn turn{channel.lane, channel.peer};
   if (channel.in.hold.backlog().oldest_slots == 0) {
     // Takes have emptied the backlog, and the end of an empty grant will reopen the channel.
     SLUICE_MARK("grant: empty, to reopen");
-    waiting_.erase(turn);
+    line_.remove(channel);
     grant(channel, {});
   } else {
-    waiting_.emplace(turn, &channel);
+    line_.add(channel);
   }
-}
-
-void Grants::on_receive_started(const Pattern& pattern) {
-  if (lane_of(pattern.context) != Lane::kProgram) return;
-  if (pattern.source == kAnySource) {
-    named_in_a_row_ = 0;
-    turn_is_owed_ = !waiting_.empty();
-    return;
-  }
-  ++named_in_a_row_;
-  if (pattern.source != last_source_) ascending_ = pattern.source > last_source_;
-  last_source_ = pattern.source;
 }
 
 void Grants::on_probe_succeeded(const Pattern& pattern) {
   if (pattern.source == kAnySource) on_receive_started(pattern);
-}
-
-bool Grants::follows_program() const { return named_in_a_row_ >= kNamedReceivesToFollow; }
-
-// In turn, or else the nearest ahead of a program that walks through its senders.
-Grants::Waiting::iterator Grants::next_in_line() {
-  const Turn position{Lane::kProgram, last_source_};
-  if (!goes_by_turn() && !ascending_) {
-    const auto after = waiting_.upper_bound(position);
-    return std::prev(after == waiting_.begin() ? waiting_.end() : after);
-  }
-  const auto next =
-      goes_by_turn() ? waiting_.upper_bound(last_turn_) : waiting_.lower_bound(position);
-  return next == waiting_.end() ? waiting_.begin() : next;
 }
 
 void Grants::issue(Time now) {
@@ -94,30 +71,40 @@ void Grants::issue(Time now) {
 }
 
 void Grants::serve_waiting() {
-  // Overdue grants may hold all the free slots but these.
-  const std::uint64_t kept_back = follows_program() || overdue_ > 0 ? headroom_ / 4 : headroom_;
-  while (!waiting_.empty()) {
-    const std::uint64_t room = unreserved(kept_back);
-    if (room == 0) return;
-    const auto next = next_in_line();
-    Channel& channel = *next->second;
-    const BacklogSize& backlog = channel.in.hold.backlog();
-    const std::uint64_t fair_share =
-        std::max(pool_.capacity() / (2 * (waiting_.size() + outstanding_)), kWorthwhileGrant);
-    // A message that the pool could never hold gets its turn too, for its envelope alone.
-    const bool is_too_large = backlog.oldest_slots > pool_.capacity() - headroom_;
-    const std::uint64_t least = is_too_large ? 1 : backlog.oldest_slots;
-    const std::uint64_t share =
-        is_too_large ? least
-                     : std::max(least, std::min({backlog.slots, fair_share, pool_.capacity() / 4}));
+  while (!line_.empty() && unreserved(headroom_ / 4) > 0) {
+    const std::optional<GrantLine::Choice> choice = line_.choose(outstanding_ > 0);
+    if (!choice) return;
+    // Overdue grants may hold all the free slots but the headroom.
+    const bool may_use_headroom = choice->reason != GrantLine::Reason::kTurn || overdue_ > 0;
+    const std::uint64_t room = unreserved(may_use_headroom ? headroom_ / 4 : headroom_);
+    Channel& channel = *choice->channel;
+    Grant share = share_for(*choice);
+    const std::uint64_t least = share.rendezvous ? 1 : channel.in.hold.backlog().oldest_slots;
     // While other grants are bringing data in, wait until a whole share is free.
-    if (room < (outstanding_ > 0 ? share : least)) return;
-    if (turn_is_owed_ && follows_program()) SLUICE_MARK("grant: by turn, owed since a wildcard");
-    if (goes_by_turn()) last_turn_ = next->first;
-    turn_is_owed_ = false;
-    waiting_.erase(next);
-    grant(channel, {std::min(share, room), is_too_large});
+    if (room < (outstanding_ > 0 ? share.slots : least)) return;
+    share.slots = std::min(share.slots, room);
+    line_.take(*choice);
+    grant(channel, share);
   }
+}
+
+Grant Grants::share_for(const GrantLine::Choice& choice) const {
+  const BacklogSize& backlog = choice.channel->in.hold.backlog();
+  // A message that the pool could never hold gets its turn too, for its envelope alone.
+  if (backlog.oldest_slots > pool_.capacity() - headroom_) return {.slots = 1, .rendezvous = true};
+  const std::uint64_t senders = line_.size() + outstanding_;
+  const std::uint64_t fair_share = std::max(pool_.capacity() / (2 * senders), kWorthwhileGrant);
+  std::uint64_t slots = std::min({backlog.slots, fair_share, pool_.capacity() / 4});
+  std::uint64_t messages = choice.most_messages;
+  if (messages > 0) {
+    // If there is room for several visits to every sender, fewer and larger grants will do.
+    messages =
+        std::clamp(messages, unreserved(headroom_) / (senders * usual_slots_), pool_.capacity());
+    slots = std::min(slots, backlog.oldest_slots + (messages - 1) * usual_slots_);
+  }
+  return {.slots = std::max(slots, backlog.oldest_slots),
+          .most_messages = static_cast<std::uint32_t>(messages),
+          .only_tag = choice.only_tag};
 }
 
 void Grants::grant(Channel& channel, const Grant& granted) {
@@ -132,6 +119,7 @@ void Grants::grant(Channel& channel, const Grant& granted) {
 void Grants::on_granted_message(std::uint64_t slots) {
   SLUICE_CHECK(slots <= reserved_);
   reserved_ -= slots;
+  usual_slots_ = std::max(slots, usual_slots_ * 7 / 8);
   was_active_ = true;
 }
 

@@ -1,18 +1,15 @@
 // Decides which held senders get the pool's free slots.
 #pragma once
 
-#include <map>
-
-#include "base/function_ref.h"
 #include "protocol/common/pool_pressure.h"
-#include "protocol/rank/channel/channels.h"
+#include "protocol/rank/channel/receiving/grant_line.h"
 
 namespace sluice {
 
 // A recovery frees no slots, so if every held sender sent its backlog again at once, the pool would
 // only overflow again. The receiver therefore reserves slots as they come free, and grants them to
-// the held senders in turn. A slot is only counted here: the Matcher allocates it when its message
-// comes.
+// the held senders, in the order of a GrantLine. A slot is only counted here: the Matcher allocates
+// it when its message comes.
 //
 // Only the Receiver changes it. It asks admits() before it stores a message that was not granted,
 // so that the reserved slots are always free. It calls enqueue() when a held channel needs a grant,
@@ -29,10 +26,14 @@ class Grants {
   // The network could fill the pool before the machine's lending has shrunk.
   PoolPressure pressure(bool program_is_away) const;
 
+  void on_held(Channel& channel);
   // The held channel's backlog has changed, or its grant has ended.
   void enqueue(Channel& channel);
   // Signs of what the program will receive next. A matched probe counts as a receive.
-  void on_receive_started(const Pattern& pattern);
+  void on_receive_started(const Pattern& pattern) {
+    if (held_channels() > 0 && lane_of(pattern.context) == Lane::kProgram)
+      line_.on_receive_started(pattern);
+  }
   void on_probe_succeeded(const Pattern& pattern);
   void issue(Time now);
   // When the outstanding grants become overdue, unless something is heard of one of them.
@@ -46,20 +47,16 @@ class Grants {
   std::uint64_t completed() const { return completed_; }
 
  private:
-  using Turn = std::pair<Lane, RankId>;
-  using Waiting = std::map<Turn, Channel*>;
-
+  std::size_t held_channels() const { return line_.size() + outstanding_ + overdue_; }
   std::uint64_t unreserved(std::uint64_t kept_back) const;
   void serve_waiting();
-  bool follows_program() const;
-  bool goes_by_turn() const { return turn_is_owed_ || !follows_program(); }
-  Waiting::iterator next_in_line();
+  Grant share_for(const GrantLine::Choice& choice) const;
   void grant(Channel& channel, const Grant& granted);
 
   const SlotArena& pool_;
   Channels& channels_;
   // Slots that unsolicited messages cannot fill. They keep collectives moving past a full pool, and
-  // let a program that receives in rank order fetch ahead.
+  // let grants fetch what the program will want next.
   const std::uint64_t headroom_;
   std::uint64_t reserved_ = 0;
   std::size_t outstanding_ = 0;
@@ -70,15 +67,8 @@ class Grants {
   bool was_active_ = false;  // since the last issue()
   Time last_active_{};
   std::uint64_t completed_ = 0;
-  Waiting waiting_;
-  Turn last_turn_{};
-  // The program would have taken any sender's message, so the next grant goes by turn. Without
-  // this, following a program that names the sender it has just found would starve all the others.
-  bool turn_is_owed_ = false;
-
-  RankId last_source_ = 0;
-  bool ascending_ = true;
-  std::uint64_t named_in_a_row_;
+  std::uint64_t usual_slots_ = 1;  // of the larger granted messages
+  GrantLine line_;
 };
 
 }  // namespace sluice

@@ -79,28 +79,15 @@ UnexpectedMessage& Matcher::store(Channel& from, const Envelope& envelope, Const
   });
   auto* message = new (pool_.head(chain)) UnexpectedMessage{.envelope = envelope, .slots = chain};
   from.in.queues.unexpected_.push_back(*message);
+  ++from.in.queues.stock_;
   unexpected_[index(from.lane)].push_back(*message);
   return *message;
 }
 
 UnexpectedMessage* Matcher::earliest_unexpected(const Pattern& pattern) {
-  if (pattern.source == kAnySource) return earliest_from_any_source(pattern);
-  return channels_.get(pattern.source, lane_of(pattern.context))
-      .in.queues.unexpected_.earliest_for(pattern);
-}
-
-UnexpectedMessage* Matcher::earliest_from_any_source(const Pattern& pattern) {
-  const std::size_t lane = index(lane_of(pattern.context));
-  Bookmark& bookmark = bookmarks_[lane];
-  if (bookmark.pattern.context != pattern.context || bookmark.pattern.tag != pattern.tag) {
-    bookmark = {pattern};
-  }
-  UnexpectedMessage* message = bookmark.last_misfit ? UnexpectedQueue::next(*bookmark.last_misfit)
-                                                    : unexpected_[lane].front();
-  for (; message && !pattern.fits(message->envelope); message = UnexpectedQueue::next(*message)) {
-    bookmark.last_misfit = message;
-  }
-  return message;
+  const Lane lane = lane_of(pattern.context);
+  if (pattern.source == kAnySource) return unexpected_[index(lane)].earliest_for(pattern);
+  return channels_.get(pattern.source, lane).in.queues.unexpected_.earliest_for(pattern);
 }
 
 UnexpectedMessage* Matcher::find_unexpected(const Channel& from, std::uint32_t id,
@@ -112,9 +99,10 @@ UnexpectedMessage* Matcher::find_unexpected(const Channel& from, std::uint32_t i
 
 void Matcher::unlink(UnexpectedMessage& message) {
   const Lane lane = lane_of(message.envelope.context);
-  channels_.get(message.envelope.source, lane).in.queues.unexpected_.erase(message);
-  UnexpectedMessage*& last_misfit = bookmarks_[index(lane)].last_misfit;
-  if (last_misfit == &message) last_misfit = message.in_lane.previous;
+  MatchQueues& queues = channels_.get(message.envelope.source, lane).in.queues;
+  if (queues.unexpected_.front() == &message) queues.stock_ = queues.unexpected_.size();
+  if (queues.stock_ > 0) --queues.stock_;
+  queues.unexpected_.erase(message);
   unexpected_[index(lane)].erase(message);
 }
 

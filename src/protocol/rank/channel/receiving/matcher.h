@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/rank/channel/channels.h"
+#include "protocol/rank/channel/receiving/arrival_queue.h"
 
 namespace sluice {
 
@@ -49,26 +50,15 @@ class Matcher {
   std::uint64_t take_recent_peak_bytes() { return pool_.take_recent_peak_bytes(); }
 
  private:
-  using UnexpectedQueue = IntrusiveList<UnexpectedMessage, &UnexpectedMessage::in_lane>;
-
-  // How far the last search for any source got without a match. A collector repeats one pattern,
-  // and would else walk past all the messages that it wants later, every time.
-  struct Bookmark {
-    Pattern pattern;
-    UnexpectedMessage* last_misfit = nullptr;
-  };
-
   static std::size_t index(Lane lane) { return static_cast<std::size_t>(lane); }
   PostedQueue& queue_of(RankId source, Lane lane);
   PostedQueue& queue_for(const Pattern& pattern);
   void drop_landmark(const PostedEntry& entry);
-  UnexpectedMessage* earliest_from_any_source(const Pattern& pattern);
 
   Channels& channels_;
   SlotArena pool_;
   std::array<PostedQueue, 2> wildcards_;
-  std::array<UnexpectedQueue, 2> unexpected_;
-  std::array<Bookmark, 2> bookmarks_;
+  std::array<ArrivalQueue, 2> unexpected_;
   // Left by long walks through a posted queue, so that a QueryCursor finds its place again quickly.
   std::map<std::tuple<RankId, Lane, std::uint64_t>, PostedEntry*> landmarks_;
   std::uint64_t next_number_ = 1;

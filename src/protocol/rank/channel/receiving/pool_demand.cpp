@@ -24,6 +24,11 @@ void PoolDemand::end_shortage() {
   short_since_.reset();
 }
 
+void PoolDemand::restart_shortage(std::uint64_t slots_in_use) {
+  shortage_slots_ = slots_in_use;
+  short_since_ = port_.now();
+}
+
 void PoolDemand::count(std::uint64_t slots) {
   if (catch_up_ends_ && port_.now() >= *catch_up_ends_) return catch_up_ends_.reset();
   shortage_slots_ += slots;
@@ -34,6 +39,7 @@ void PoolDemand::count(std::uint64_t slots) {
 void PoolDemand::on_collective() {
   burst_slots_ = shortage_slots_;
   delay_ = {};
+  senders_waited_ = false;  // the packet that ends their shortage may still be on its way
   catch_up_ends_.reset();
 }
 

@@ -25,6 +25,8 @@ class PoolDemand {
   bool is_short() const { return short_since_.has_value(); }
   void begin_shortage(std::uint64_t slots_in_use);
   void end_shortage();
+  // What arrives from now on does not add to what the shortage has counted so far.
+  void restart_shortage(std::uint64_t slots_in_use);
 
   void on_arrival(std::uint64_t slots) {
     if (is_short() || catch_up_ends_) [[unlikely]] {

@@ -1,6 +1,7 @@
 #include "protocol/rank/channel/receiving/receiver.h"
 
 #include "base/mark.h"
+#include "protocol/rank/base/window_traffic.h"
 
 namespace sluice {
 namespace {
@@ -52,6 +53,25 @@ void Receiver::start(ReceiveRequest& receive, const ClaimedMessage& message) {
   delivery_.from_sender(receive, message.envelope, message.id, 0);
 }
 
+bool Receiver::take_from_self(SendRequest& send) {
+  Channel& channel = channels_.get(send.destination, lane_of(send.context));
+  const SendQueue& earlier = channel.out.queue;
+  if (earlier.oldest_unsent() || earlier.next_sequence() != channel.in.acks.next_expected() ||
+      !episode_.held().empty()) {
+    return false;
+  }
+  const Envelope envelope{channel.peer, send.context, send.tag, send.stamp, send.data.bytes};
+  ReceiveRequest* const receive = matcher_.earliest_receive(channel, envelope);
+  if (!receive || (send.data.layout && receive->buffer.layout)) return false;
+  matcher_.unpost(receive->entry);
+  const std::uint64_t bytes = std::min(envelope.bytes, receive->buffer.bytes);
+  send.data.layout ? send.data.read(0, {receive->buffer.base, bytes})
+                   : receive->buffer.write(0, {send.data.base, bytes});
+  delivery_.complete(*receive, envelope);
+  mark_done(send);
+  return true;
+}
+
 void Receiver::consume(UnexpectedMessage& message, ReceiveRequest& receive) {
   if (message.id != 0) {
     delivery_.from_sender(receive, message.envelope, message.id, message.address);
@@ -70,6 +90,14 @@ void Receiver::release(UnexpectedMessage& message) {
 
 void Receiver::check_shortage() {
   if (demand_.is_short() && episode_.held().empty() && stand_ins_ == 0) demand_.end_shortage();
+}
+
+// A program can have its last message, and end its timestep, before the channel has reopened.
+void Receiver::on_collective() {
+  if (demand_.is_short() && stand_ins_ == 0 && episode_.backlogs_seem_emptied()) {
+    demand_.restart_shortage(matcher_.pool().used());
+  }
+  demand_.on_collective();
 }
 
 // A program may poll by starting and cancelling receives, each of which is gone before a held
@@ -145,12 +173,38 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
   }
 }
 
+Pusher::Admission Receiver::on_pushed(const PushedEnvelope& pushed) {
+  using enum Pusher::Admission;
+  const Envelope& envelope = pushed.envelope;
+  Channel& channel = channels_.get(envelope.source, lane_of(envelope.context));
+  const Inbound& in = channel.in;
+  const std::int32_t missing = in.acks.messages_before(pushed.sequence);
+  if (pushed.generation != in.acks.generation() || missing < 0) return kTooLate;
+  if (missing > 0 || in.hold.is_held()) return kTooEarly;
+  PacketHeader header{.kind = PacketKind::kMessage,
+                      .flags = kRendezvous,
+                      .source = envelope.source,
+                      .context = envelope.context,
+                      .tag = envelope.tag,
+                      .sequence = pushed.sequence,
+                      .id = pushed.id};
+  header.amount = envelope.bytes;
+  header.stamp = envelope.stamp;
+  on_message(channel, header, std::as_bytes(std::span(&Pusher::kKey, 1)));
+  return in.hold.is_held() ? kRejected : kAccepted;
+}
+
 void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstBytes payload) {
   Inbound& in = channel.in;
   require_of_peer(lane_of(header.context) == channel.lane &&
                       (header.has(kRendezvous) ? header.id != 0 : header.amount <= kMaxPayload),
                   "malformed message");
+  if (header.has(kRendezvous) && in.acks.messages_before(header.sequence) < 0) {
+    SLUICE_MARK("push: its announcement was not needed");
+    return;
+  }
   if (header.has(kWantsAck)) demand_.on_sender_waiting();
+  delivery_.note_packet(header, payload);
 
   if (header.has(kGranted)) {
     in.hold.on_granted_message(pool_slots(header));
@@ -201,15 +255,16 @@ void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes p
   ++counters_.messages_rejected;
   if (!header.has(kRendezvous)) counters_.bytes_resent += payload.size();
   const bool was_held = channel.in.hold.is_held();
-  channel.in.hold.reject(pool_slots(header));
+  channel.in.hold.reject(pool_slots(header), {header.context, header.tag});
   if (was_held) {
     SLUICE_MARK("receive: rejected behind a rejected message");
     return;
   }
   channels_.note_output(channel);
+  channel.in.acks.on_rejection();
   demand_.begin_shortage(matcher_.pool().used());
   episode_.on_held(channel, !header.has(kTrimmed) && !header.has(kLate));
-  grants_.enqueue(channel);
+  grants_.on_held(channel);
   search_.on_held(channel);
   publish_closed();
 }
@@ -305,8 +360,11 @@ void Receiver::describe(EndpointStatus& status, bool with_peers) const {
     const Inbound& in = channel->in;
     if (in.queues.has_posted() || in.delivery.awaits_data()) status.receives.add(channel->peer);
   }
+  const auto is_awaited = [](const PostedEntry& one) {
+    return one.pattern.context != kWindowContext;
+  };
   for (const Lane lane : {Lane::kProgram, Lane::kCollective}) {
-    if (!matcher_.wildcard_queue(lane).empty()) status.receives = {kAnySource, 1};
+    if (matcher_.wildcard_queue(lane).find(is_awaited)) status.receives = {kAnySource, 1};
   }
 }
 

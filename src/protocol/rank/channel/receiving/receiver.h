@@ -30,16 +30,20 @@ class Receiver {
   void start(ReceiveRequest& receive);
   void start(ReceiveRequest& receive, const ClaimedMessage& message);
   void cancel(ReceiveRequest& receive);
+  // Copies a send from this rank straight into a posted receive, if it is that message's turn.
+  bool take_from_self(SendRequest& send);
   std::optional<Envelope> probe(const Pattern& pattern, WaitMode wait_mode);
   void prepare_claim() { claims_.reserve(); }
   std::optional<ClaimedMessage> claim(const Pattern& pattern, WaitMode wait_mode);
 
   void on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload);
+  Pusher::Admission on_pushed(const PushedEnvelope& pushed);
   void on_fetch_ended(ReceiveRequest& receive) { delivery_.on_fetch_ended(receive); }
   void on_path_opened(RankId peer) { delivery_.recall_chunks(peer); }
+  void on_finished_by_sender(RankId peer, std::uint32_t id) { delivery_.drop_release(peer, id); }
   void on_path_closed() { delivery_.send_deferred_releases(); }
   void on_recovered() { episode_.on_recovered(); }
-  void on_collective() { demand_.on_collective(); }
+  void on_collective();
   // No more receives will be started.
   void on_finalizing() { is_finalizing_ = true; }
 
@@ -51,12 +55,17 @@ class Receiver {
     if (is_finalizing_) answer_last_flushes();
     return answered_probe;
   }
+  bool has_nothing_to_plan() const {
+    return episode_.held_count() == 0 && !closed_ && !is_finalizing_ &&
+           delivery_.deadline() == kNever;
+  }
   Time deadline() const;
   // Sends the replies and requests that the channel has due. False if the path filled first.
   bool emit(Channel& channel);
 
   PoolPressure pressure(bool program_is_away) const { return grants_.pressure(program_is_away); }
   RankCounters counters() const;
+  std::uint64_t messages_delivered() const { return counters_.messages_delivered; }
   void describe(EndpointStatus& status, bool with_peers) const;
   std::uint64_t take_recent_pool_peak() { return matcher_.take_recent_peak_bytes(); }
 

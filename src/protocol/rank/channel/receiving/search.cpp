@@ -10,6 +10,11 @@ namespace {
 constexpr std::uint64_t kGrantsUntilEligible = 256;
 constexpr unsigned kOddsOfJumpingTheQueue = 8;
 
+SearchState& state_of(Channel& channel) {
+  if (!channel.in.search) channel.in.search = std::make_unique<SearchState>();
+  return *channel.in.search;
+}
+
 // Either may be null.
 PostedEntry* earlier(PostedEntry* one, PostedEntry* other) {
   return other && (!one || other->number < one->number) ? other : one;
@@ -60,16 +65,16 @@ void Search::on_posted(const Pattern& pattern) {
     return;
   }
   Channel& channel = channels_.get(pattern.source, lane_of(pattern.context));
-  if (channel.in.hold.is_held()) to_examine_.include(channel);
-}
-
-void Search::on_held(Channel& channel) {
-  channel.in.search.cursor_ = {};
-  channel.in.search.offer_.reset();
+  if (!channel.in.hold.is_held()) return;
+  channel.in.queues.doubt_stock();  // the pool had nothing that fits
   to_examine_.include(channel);
 }
 
+void Search::on_held(Channel& channel) { to_examine_.include(channel); }
+
 void Search::on_reopened(Channel& channel) {
+  SLUICE_CHECK(!channel.in.search || !channel.in.search->take_due_);
+  channel.in.search.reset();
   to_examine_.exclude(channel);
   hints_.drop_all(channel);
   late_data_.forget(channel);
@@ -78,7 +83,8 @@ void Search::on_reopened(Channel& channel) {
 }
 
 void Search::on_left_backlog(Channel& channel, std::uint32_t id) {
-  std::optional<Offer>& offer = channel.in.search.offer_;
+  if (!channel.in.search) return;
+  std::optional<Offer>& offer = state_of(channel).offer_;
   if (offer && offer->id == id) offer.reset();
   if (late_data_.of(channel, id)) late_data_.forget(channel);
   const Offer* spare = spare_offer_.of(channel);
@@ -88,7 +94,7 @@ void Search::on_left_backlog(Channel& channel, std::uint32_t id) {
 
 // Returns the query, unless a grant has overridden it or a take has crossed it.
 std::optional<Query> Search::accept_reply(Channel& channel) {
-  SearchState& state = channel.in.search;
+  SearchState& state = state_of(channel);
   data_queries_.on_ended(channel);
   const std::optional<Query> answered = channel.in.hold.on_answer();
   if (!answered) return std::nullopt;
@@ -102,7 +108,7 @@ std::optional<Query> Search::accept_reply(Channel& channel) {
 void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes payload) {
   const bool has_data = !header.has(kRendezvous);
   if (const std::optional<Query> asked = accept_reply(channel)) {
-    SearchState& state = channel.in.search;
+    SearchState& state = state_of(channel);
     const Envelope envelope = header.envelope();
     require_of_peer(header.id != 0 && asked->pattern.fits(envelope) &&
                         (!has_data || payload.size() == envelope.bytes),
@@ -126,7 +132,7 @@ void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes p
 void Search::on_no_match(Channel& channel, const PacketHeader& header) {
   const std::optional<Query> asked = accept_reply(channel);
   if (!asked) return;
-  QueryCursor& cursor = channel.in.search.cursor_;
+  QueryCursor& cursor = state_of(channel).cursor_;
   std::shift_right(cursor.nothing_fits.begin(), cursor.nothing_fits.end(), 1);
   cursor.nothing_fits.front() = NoMatch{asked->pattern, unused_tags_in(header, asked->pattern.tag)};
   cursor.hint_was_in_vain = hints_.drop(channel, asked->pattern);
@@ -135,7 +141,7 @@ void Search::on_no_match(Channel& channel, const PacketHeader& header) {
 
 void Search::on_notice(Channel& channel, const PacketHeader& header) {
   require_of_peer(channel.in.hold.is_held(), "new-send notice from an open channel");
-  QueryCursor& cursor = channel.in.search.cursor_;
+  QueryCursor& cursor = state_of(channel).cursor_;
   cursor.nothing_fits = {};
   to_examine_.include(channel);
   if (header.has(kOneSend)) {
@@ -222,7 +228,7 @@ void Search::continue_round() {
 }
 
 bool Search::awaits_turn_for_data(Channel& channel) {
-  const std::optional<Offer>& offer = channel.in.search.offer_;
+  const std::optional<Offer>& offer = state_of(channel).offer_;
   if (!offer || !offer->data_can_be_queried || late_data_.of(channel, offer->id)) return false;
   const ReceiveRequest* receive = matcher_.earliest_receive(channel, offer->envelope);
   return receive && receive->pattern.source == kAnySource &&
@@ -232,15 +238,20 @@ bool Search::awaits_turn_for_data(Channel& channel) {
 // The sender may have offered other messages since, but an offer stays true.
 void Search::recall(Channel& channel, const Offer& offer) {
   const ReceiveRequest* receive = matcher_.earliest_receive(channel, offer.envelope);
-  if (receive && settles(offer, receive->pattern)) channel.in.search.offer_ = offer;
+  if (receive && settles(offer, receive->pattern)) state_of(channel).offer_ = offer;
+}
+
+bool Search::is_sought(const Channel& channel) const {
+  const PostedEntry* wildcard = matcher_.wildcard_queue(channel.lane).front();
+  return channel.in.queues.has_posted() || (wildcard && wildcard->number < eligible_below_);
 }
 
 // False if the channel must be examined again when a data query has ended.
 bool Search::examine(Channel& channel) {
   const ReceiverHold& hold = channel.in.hold;
-  const std::optional<Offer>& offer = channel.in.search.offer_;
   SLUICE_CHECK(hold.is_held());
-  if (!hold.is_idle()) return true;
+  if (!hold.is_idle() || (!channel.in.search && !is_sought(channel))) return true;
+  const std::optional<Offer>& offer = state_of(channel).offer_;
   if (const Offer* spare = spare_offer_.of(channel)) recall(channel, *spare);
   if (late_data_.channel() == &channel) recall(channel, late_data_.offer());
   if (awaits_turn_for_data(channel)) return false;
@@ -260,12 +271,12 @@ bool Search::examine(Channel& channel) {
 // The offered message belongs to the earliest receive that it fits, but only if it is that
 // receive's earliest message too. True if it was taken.
 bool Search::use_offer(Channel& channel, std::optional<ConstBytes> data) {
-  const Offer offer = *channel.in.search.offer_;
+  const Offer offer = *state_of(channel).offer_;
   ReceiveRequest* receive = matcher_.earliest_receive(channel, offer.envelope);
   if (!receive) return false;
   // After a claim the take is still due, and there is room for one only: another query waits for
   // it.
-  if (!settles(offer, receive->pattern) || channel.in.search.take_due_) {
+  if (!settles(offer, receive->pattern) || state_of(channel).take_due_) {
     SLUICE_MARK("search: the offer fits an earlier, wider receive");
     query(channel, receive->entry);
     return false;
@@ -289,7 +300,7 @@ bool Search::use_offer(Channel& channel, std::optional<ConstBytes> data) {
 // only those that are in vain could hold the cursor up for ever.
 PostedEntry* Search::next_entry(Channel& channel) {
   PostedEntry* unanswered = next_unanswered(channel);
-  if (unanswered && channel.in.search.cursor_.hint_was_in_vain) return unanswered;
+  if (unanswered && state_of(channel).cursor_.hint_was_in_vain) return unanswered;
   PostedEntry* hinted = follow_hint(channel);
   return hinted ? hinted : unanswered;
 }
@@ -297,7 +308,7 @@ PostedEntry* Search::next_entry(Channel& channel) {
 // An entry that the cursor has passed, but that a hint fits. The hint stays until there is no such
 // entry, or the sender has answered "no match", since it may stand for several messages.
 PostedEntry* Search::follow_hint(Channel& channel) {
-  QueryCursor& cursor = channel.in.search.cursor_;
+  QueryCursor& cursor = state_of(channel).cursor_;
   while (const std::optional<TagKey> hint = hints_.next_after(channel, cursor.last_hint)) {
     cursor.last_hint = *hint;
     const auto passed = [&](RankId source, std::uint64_t done) {
@@ -317,7 +328,7 @@ PostedEntry* Search::follow_hint(Channel& channel) {
 
 // The earliest entry for which this sender is not known to have nothing.
 PostedEntry* Search::next_unanswered(Channel& channel) {
-  QueryCursor& cursor = channel.in.search.cursor_;
+  QueryCursor& cursor = state_of(channel).cursor_;
   const auto skip_answered = [&](RankId source, std::uint64_t& done) {
     PostedEntry* entry = matcher_.first_after(source, channel.lane, done);
     for (; entry && nothing_fits(cursor, *entry); entry = PostedQueue::next(*entry)) {
@@ -343,8 +354,8 @@ void Search::answer_probe(const Pattern& pattern, const Offer& offer) {
 }
 
 void Search::query(Channel& channel, const PostedEntry& entry) {
-  channel.in.search.query_is_void_ = false;
-  channel.in.search.query_is_for_probe_ = !entry.receive;
+  state_of(channel).query_is_void_ = false;
+  state_of(channel).query_is_for_probe_ = !entry.receive;
   // A receive that names its sender will almost surely take the offer, so the data comes with it.
   const bool is_data_query =
       entry.receive && entry.pattern.source == kAnySource && data_queries_.has_room_for(entry);
@@ -355,16 +366,19 @@ void Search::query(Channel& channel, const PostedEntry& entry) {
 }
 
 void Search::take(Channel& channel, const Offer& offer, bool had_data) {
-  SLUICE_CHECK(!channel.in.hold.has_grant() && !channel.in.search.take_due_);
-  channel.in.search.query_is_void_ = true;
-  channel.in.search.take_due_ = {offer.id, had_data};
+  SLUICE_CHECK(!channel.in.hold.has_grant() && !state_of(channel).take_due_);
+  state_of(channel).query_is_void_ = true;
+  state_of(channel).take_due_ = {offer.id, had_data};
   channels_.note_output(channel);
   demand_.on_arrival(eager_slots(offer.envelope.bytes));
+  // Without its data it may be a rendezvous message, which counts as one slot in a backlog.
+  channel.in.hold.on_taken_message(had_data ? eager_slots(offer.envelope.bytes) : 1);
   on_left_backlog(channel, offer.id);
 }
 
 bool Search::send_take(Channel& channel) {
-  std::optional<SearchState::Take>& take = channel.in.search.take_due_;
+  if (!channel.in.search) return true;
+  std::optional<SearchState::Take>& take = state_of(channel).take_due_;
   return !take || channels_.send_if_due(channel, take,
                                         {.kind = PacketKind::kTake,
                                          .flags = take->had_data ? kWithData : PacketFlag{},
@@ -400,7 +414,7 @@ std::optional<Offer> Search::claim(const Pattern& pattern, WaitMode wait_mode) {
   Channel& channel = channels_.get(offer->envelope.source, lane_of(pattern.context));
   // A take must not cross a grant, whose reply could hold the same message. It cannot wait for
   // queries too: a program that polls other patterns may always have one outstanding.
-  if (channel.in.hold.has_grant() || channel.in.search.take_due_) return std::nullopt;
+  if (channel.in.hold.has_grant() || state_of(channel).take_due_) return std::nullopt;
   SLUICE_MARK("probe: claimed a held message");
   take(channel, *offer, false);
   return offer;

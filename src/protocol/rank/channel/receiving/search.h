@@ -64,6 +64,7 @@ class Search {
   void vary_the_order();
   void begin_round(std::uint64_t first_number);
   void continue_round();
+  bool is_sought(const Channel& channel) const;
   bool examine(Channel& channel);
   void recall(Channel& channel, const Offer& offer);
   bool awaits_turn_for_data(Channel& channel);

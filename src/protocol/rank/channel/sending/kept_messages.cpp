@@ -15,24 +15,25 @@ KeptMessages::KeptMessages(const EndpointConfig& config, Channels& channels)
       is_counted_(config.ranks) {}
 
 bool KeptMessages::copy_fits(const SendRequest& send) const {
-  // A nonblocking send is copied only to spare it a round trip, so it takes no more than a little.
-  const bool is_awaited = send.mode == SendMode::kBlocking || send.cancelling;
-  const std::uint64_t limit = is_awaited ? arena_.capacity() : arena_.capacity() / 4;
-  return arena_.used() + SlotArena::slots_for(send.data.bytes) <= limit;
+  if (send.mode != SendMode::kBlocking && !send.cancelling) return spare_copy_fits(send);
+  return SlotArena::slots_for(send.data.bytes) <= arena_.free();
 }
 
-void KeptMessages::copy(SendRequest& send) {
+bool KeptMessages::spare_copy_fits(const SendRequest& send) const {
+  return arena_.used() + SlotArena::slots_for(send.data.bytes) <= arena_.capacity() / 4;
+}
+
+void KeptMessages::copy(SendRequest& send, const Buffer& data) {
   SlotIndex chain = kNoSlot;
   void* head = send.room_for_copy;
   if (copy_fits(send)) {
     chain = arena_.allocate(send.data.bytes);
-    arena_.for_each_piece(chain, send.data.bytes, [&](std::uint64_t offset, Bytes piece) {
-      send.data.read(offset, piece);
-    });
+    arena_.for_each_piece(chain, send.data.bytes,
+                          [&](std::uint64_t offset, Bytes piece) { data.read(offset, piece); });
     head = arena_.head(chain);
   } else {
     SLUICE_CHECK(head);
-    send.data.read(0, {reinterpret_cast<std::byte*>(send.room_for_copy + 1), send.data.bytes});
+    data.read(0, {reinterpret_cast<std::byte*>(send.room_for_copy + 1), send.data.bytes});
   }
   send.message.copy_number = ++copies_made_;
   auto* copy = new (head) OutgoingMessage(send.message);
@@ -54,12 +55,17 @@ bool KeptMessages::take_back_copy(SendRequest& send) {
   if (number == 0) return false;
   SendQueue& queue = channels_.get(send.destination, lane_of(send.context)).out.queue;
   OutgoingMessage* kept = queue.find_copy(number);
+  if (!kept && send.message.rendezvous) {  // a pushed message is kept until it has been received
+    kept = find(send.destination, send.message.id);
+    if (kept && (kept->copy_number != number || MessageList::is_linked(*kept))) return false;
+  }
   if (!kept) return false;
   SLUICE_MARK("cancel: of a send that had been copied");
   send.message.id = kept->id;
   send.message.place = kept->place;
   send.message.transmission = kept->transmission;
-  queue.replace(*kept, send.message);
+  send.message.accepted = kept->accepted;
+  if (!kept->accepted) queue.replace(*kept, send.message);
   if (kept->id != 0) by_id_.at(kept->id).message = &send.message;
   send.displaced_copy = kept;
   send.done = false;
@@ -113,6 +119,7 @@ std::uint32_t KeptMessages::give_id(Channel& channel, OutgoingMessage& message) 
   }
   reserved_id_.key() = last_id_;
   reserved_id_.mapped() = {&channel, &message};
+  ++channel.pins;
   by_id_.insert(std::exchange(reserved_id_, {}));
   return message.id = last_id_;
 }
@@ -123,15 +130,21 @@ OutgoingMessage* KeptMessages::find(const Channel& channel, std::uint32_t id) co
                                                                     : nullptr;
 }
 
-SendRequest* KeptMessages::find_exposed(RankId peer, std::uint32_t id) const {
+OutgoingMessage* KeptMessages::find(RankId peer, std::uint32_t id) const {
   const auto found = by_id_.find(id);
-  SendRequest* send = found == by_id_.end() ? nullptr : found->second.message->request;
-  return send && send->destination == peer && send->exposed_on ? send : nullptr;
+  return found != by_id_.end() && found->second.channel->peer == peer ? found->second.message
+                                                                      : nullptr;
+}
+
+SendRequest* KeptMessages::find_exposed(RankId peer, std::uint32_t id) const {
+  const OutgoingMessage* message = find(peer, id);
+  SendRequest* send = message ? message->request : nullptr;
+  return send && send->exposed_on ? send : nullptr;
 }
 
 void KeptMessages::finish(Channel& channel, OutgoingMessage& message) {
   SLUICE_CHECK(!MessageList::is_linked(message));
-  if (message.id != 0) by_id_.erase(message.id);
+  if (message.id != 0) channel.pins -= by_id_.erase(message.id);
   if (!message.request) return release(message);
   if (auto* copy = std::exchange(message.request->displaced_copy, nullptr)) release(*copy);
   BulkPaths::conceal(*message.request);
@@ -151,6 +164,7 @@ void KeptMessages::describe(EndpointStatus& status, bool with_peers) const {
   }
   if (!with_peers) return;
   for (const Channel* channel : channels_.in_use()) {
+    status.has_work |= channel->out.queue.has_unannounced();  // no count of packets shows a push
     const OutgoingMessage* newest = channel->out.queue.newest_unsent();
     if (!channel->out.hold.is_held() || !newest || newest->copy != kNoSlot) continue;
     if (newest->request && decltype(waiting_)::is_linked(*newest->request)) continue;

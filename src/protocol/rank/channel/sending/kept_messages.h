@@ -26,9 +26,13 @@ class KeptMessages {
   KeptMessages(const EndpointConfig& config, Channels& channels);
 
   bool copy_fits(const SendRequest& send) const;
+  // For a copy that only spares its send a round trip. Those take no more than a little of the
+  // room.
+  bool spare_copy_fits(const SendRequest& send) const;
   // Puts a copy in the place of the request's message, and completes the request.
-  void copy(SendRequest& send);
-  // Puts the request back in its copy's place, unless the receiver has accepted or taken the
+  void copy(SendRequest& send) { copy(send, send.data); }
+  void copy(SendRequest& send, const Buffer& data);
+  // Puts the request back in its copy's place, unless it is known to be too late to cancel the
   // message. True if it did. The data stays in the copy, since the request's may be gone.
   bool take_back_copy(SendRequest& send);
   // Completes a send that a matched probe has taken, as soon as it has a copy. It may be long.
@@ -46,6 +50,7 @@ class KeptMessages {
   void reserve_id();
   std::uint32_t give_id(Channel& channel, OutgoingMessage& message);
   OutgoingMessage* find(const Channel& channel, std::uint32_t id) const;
+  OutgoingMessage* find(RankId peer, std::uint32_t id) const;
   SendRequest* find_exposed(RankId peer, std::uint32_t id) const;
 
   // The message, already out of its list, will never be needed again.

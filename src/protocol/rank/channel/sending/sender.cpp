@@ -1,6 +1,7 @@
 #include "protocol/rank/channel/sending/sender.h"
 
 #include "base/mark.h"
+#include "protocol/rank/base/window_traffic.h"
 
 namespace sluice {
 
@@ -9,6 +10,7 @@ Sender::Sender(const EndpointConfig& config, Port& port, Channels& channels, con
       channels_(channels),
       paths_(paths),
       max_payload_(config.max_payload),
+      least_pushed_bytes_(config.bulk.least_bytes),
       kept_(config, channels) {}
 
 bool Sender::is_rendezvous(const SendRequest& send) const {
@@ -17,7 +19,7 @@ bool Sender::is_rendezvous(const SendRequest& send) const {
 
 void Sender::prepare(const SendRequest& send) {
   channels_.get(send.destination, lane_of(send.context));
-  if (is_rendezvous(send)) kept_.reserve_id();
+  if (is_rendezvous(send) || send.data.bytes >= least_pushed_bytes_) kept_.reserve_id();
 }
 
 void Sender::start(SendRequest& send) {
@@ -31,6 +33,7 @@ void Sender::start(SendRequest& send) {
   message.bytes = send.data.bytes;
   SLUICE_CHECK(message.bytes >> kAmountBits == 0);
   message.rendezvous = is_rendezvous(send);
+  if (message.bytes >= least_pushed_bytes_ && push(channel, send)) return;
   // An eager message may be copied at any time, so no path may read its buffer.
   if (message.rendezvous) paths_.expose(send);
   out.queue.add(message);
@@ -39,9 +42,14 @@ void Sender::start(SendRequest& send) {
 
   // The packet leaves first, so that making the copy adds nothing to its latency.
   const bool copies = !message.rendezvous && kept_.copy_fits(send);
+  // But data with gaps is gathered only once, so there the packet is made from the copy.
+  const bool copies_first = copies && send.data.layout && !out.hold.is_held();
+  if (copies_first) kept_.copy(send);
+  const OutgoingMessage* const queued = out.queue.newest_unsent();
   about_to_be_copied_ = copies ? &message : nullptr;
   if (!Channels::OutputQueue::is_listed(channel) && !emit(channel)) channels_.note_output(channel);
   about_to_be_copied_ = nullptr;
+  if (copies_first) message.transmission = queued->transmission;  // for a cancel
 
   if (send.done || message.rendezvous) return;
   if (copies) return kept_.copy(send);
@@ -55,10 +63,12 @@ void Sender::start(SendRequest& send) {
 
 // A collective's receives are all waited for, so its lane needs none.
 void Sender::flush_for_the_last_time() {
+  channels_.revive_those_that_have_sent();
   for (const Channel* used : channels_.in_use()) {
     Channel& channel = channels_.get(used->peer, used->lane);
     if (channel.lane != Lane::kProgram || !channel.out.flush.request_last()) continue;
     ++last_flushes_;
+    channel.out.queue.request_announcement();
     channels_.note_output(channel);
   }
 }
@@ -83,6 +93,7 @@ void Sender::request_acks() {
 bool Sender::emit(Channel& channel) {
   Outbound& out = channel.out;
   const auto send = channels_.sending_on(channel);
+  if (out.queue.has_unannounced() && !send_announcements(channel)) return false;
   if (!out.queue.send_ack_request(send) || !out.flush.send_due(send)) return false;
   if (!out.hold.is_held() && !out.cancels.send_next(send)) return false;  // else with the backlog
   bool& chunks_have_turn = out.rendezvous.chunks_have_turn_;
@@ -135,6 +146,7 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
   header.stamp = message.stamp;
   header.amount = message.bytes;
   header.id = message.id;
+  if (is_for_window_server(message.context, message.tag)) header.urgency = Urgency::kUrgent;
   if (channel.out.hold.is_held() && keeps_program_waiting(channel.out)) header.flags |= kWantsAck;
   if (with_data) {
     if (is_worth_trimming(header, message.bytes) && channel.lane == Lane::kProgram &&
@@ -148,7 +160,8 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
   }
   header.flags |= kRendezvous;
   header.id = kept_.give_id(channel, message);
-  const std::uint64_t key = message.request ? message.request->bulk_key : 0;
+  const std::uint64_t key_of_copy = message.rendezvous ? Pusher::kKey : 0;
+  const std::uint64_t key = message.request ? message.request->bulk_key : key_of_copy;
   return channels_.send(channel, header, sizeof key,
                         [&](Bytes payload) { std::memcpy(payload.data(), &key, sizeof key); });
 }
@@ -198,15 +211,17 @@ void Sender::on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t 
 void Sender::on_recall(Channel& channel) {
   for (OutgoingMessage* each = channel.out.rendezvous.streaming_.front(); each;
        each = MessageList::next(*each)) {
-    each->recalled = each->rendezvous;
+    each->recalled = each->is_read_from_program();
   }
 }
 
 // Word of this has come another way than the channel's packets, and may have overtaken some of
 // them.
-void Sender::on_fetched(SendRequest& send) {
-  Channel& channel = channels_.get(send.destination, lane_of(send.context));
-  OutgoingMessage& message = send.message;
+void Sender::on_fetched(RankId peer, std::uint32_t id) {
+  OutgoingMessage* const found = kept_.find(peer, id);
+  if (!found || !found->rendezvous) return;
+  OutgoingMessage& message = *found;
+  Channel& channel = channels_.get(peer, lane_of(message.context));
   // Its receiver has evidently accepted it, and so everything before it.
   if (message.place == Place::kInFlight)
     on_ack(channel, on_wire(message.transmission.sequence + 1));
@@ -228,7 +243,10 @@ bool Sender::stream_chunks(Channel& channel) {
     std::uint64_t& offset = send ? send->streamed_bytes : channel.out.rendezvous.streamed_of_copy_;
     const std::uint64_t end = send ? send->pulled_bytes : message->bytes;
     const std::size_t bytes = std::min<std::uint64_t>(end - offset, max_payload_);
-    const PacketHeader header{.kind = PacketKind::kChunk, .id = message->id, .amount = offset};
+    PacketHeader header{.kind = PacketKind::kChunk, .id = message->id, .amount = offset};
+    if (offset + bytes == end && is_for_window_server(message->context, message->tag)) {
+      header.urgency = Urgency::kUrgent;
+    }
     const auto fill = [&](Bytes payload) { kept_.read(*message, offset, payload); };
     if (!channels_.send(channel, header, bytes, fill)) return false;
     offset += bytes;

@@ -1,5 +1,5 @@
 // The sending half of every channel. sender.cpp has the open channel, sender_backlog.cpp the held
-// one, and sender_cancel.cpp the cancelling of a send.
+// one, sender_push.cpp the messages that bypass it, and sender_cancel.cpp the cancelling of a send.
 #pragma once
 
 #include "protocol/rank/channel/sending/kept_messages.h"
@@ -40,9 +40,11 @@ class Sender {
   void on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t offset,
                         std::uint64_t end);
   void on_recall(Channel& channel);
-  void on_fetched(SendRequest& send);
+  void on_fetched(RankId peer, std::uint32_t id);
+  void announce_pushes(RankId peer);
   void on_cancel_ack(Channel& channel, std::uint32_t id, CancelOutcome outcome);
   void on_last_flush_ack(Channel& channel);
+  void on_retiring(Channel& channel) { unacknowledged_.exclude(channel); }
 
   // Sends all that the channel has due. False if the path filled first, as with each step below.
   bool emit(Channel& channel);
@@ -53,6 +55,8 @@ class Sender {
   using Place = OutgoingMessage::Place;
 
   bool is_rendezvous(const SendRequest& send) const;
+  bool push(Channel& channel, SendRequest& send);
+  bool send_announcements(Channel& channel);
   bool send_messages(Channel& channel);
   bool transmit_unsent(Channel& channel);
   bool serve_backlog(Channel& channel);
@@ -75,6 +79,7 @@ class Sender {
   Channels& channels_;
   const BulkPaths& paths_;
   std::size_t max_payload_;
+  std::size_t least_pushed_bytes_;
   KeptMessages kept_;
   IntrusiveList<Channel, &Channel::unacknowledged> unacknowledged_;
   const OutgoingMessage* about_to_be_copied_ = nullptr;

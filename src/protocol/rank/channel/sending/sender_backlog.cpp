@@ -83,7 +83,7 @@ bool Sender::serve_grant(Channel& channel) {
   SenderHold& hold = channel.out.hold;
   if (hold.grant().rendezvous && !send_granted_envelope(channel)) return false;
   while (OutgoingMessage* message = queue.oldest_unsent()) {
-    if (pool_slots(*message) > hold.grant().slots) break;
+    if (!hold.grant_admits(pool_slots(*message), message->tag)) break;
     const PacketHeader header{
         .kind = PacketKind::kMessage, .flags = kGranted, .sequence = queue.next_sequence()};
     if (!send_message(channel, *message, header, !message->rendezvous)) return false;

@@ -81,7 +81,9 @@ void Sender::on_cancel_ack(Channel& channel, std::uint32_t id, CancelOutcome out
 void Sender::on_cancel_too_late(OutgoingMessage& message, bool is_claimed) {
   SendRequest& send = *message.request;
   send.cancel_came_too_late = message.rendezvous;
-  if (message.place != Place::kAwaitingClearToSend || send.is_buffered) return;
+  if (message.place != Place::kAwaitingClearToSend) return;
+  if (send.displaced_copy) return kept_.copy_taken(send);
+  if (send.is_buffered) return;
   // Once its receive has begun, a path may be reading the buffer, and needs no program's help. The
   // clear-to-send of that receive can overtake the answer.
   if (message.rendezvous && (!is_claimed || send.pulled_bytes > 0)) return;

@@ -45,6 +45,7 @@ Step swap_within_site(Operation& op, const Blocks& blocks, RankRange lot) {
   const int index = op.self() - site.first;
   const int window = op.tuning().window;
   Transfers sends(op, window);
+  sends.wait_for_receivers();
   Transfers receives(op, window);
   int sent = 1;
   for (int shift = 1; shift < site.size(); ++shift) {
@@ -97,6 +98,24 @@ Step pass_round_in_stripes(Operation& op, const Blocks& blocks) {
   }
 }
 
+// Among a few sites of one size, each rank sends its block straight to its own place in the others.
+Step swap_in_stripes(Operation& op, const Blocks& blocks) {
+  const Team& team = op.team();
+  const int index = op.self() - site_behind(team, 0).first;
+  Transfers sends(op, team.sites());
+  Transfers receives(op, team.sites());
+  for (int step = 1; step < team.sites(); ++step) {
+    const int source = site_behind(team, step).first + index;
+    receives.receive(source, blocks.block(source));
+    sends.send(site_behind(team, team.sites() - step).first + index, blocks.block(op.self()));
+  }
+  for (int step = 0; step < team.sites(); ++step) {
+    co_await receives.all_but(team.sites() - 1 - step);
+    co_await swap_within_site(op, blocks, site_behind(team, step));
+  }
+  co_await sends.finish();
+}
+
 // Lanes take more messages, and so need large blocks.
 bool is_worth_stripes(const Operation& op, std::uint64_t total_bytes) {
   return total_bytes >= op.size() * op.tuning().piece_bytes && op.team().has_equal_sites();
@@ -115,7 +134,10 @@ bool is_worth_a_ring(const Operation& op, std::uint64_t total_bytes) {
 Step allgather(Operation& op, View input, const Blocks& output) {
   op.copy_own(input, output.block(op.self()));
   const std::uint64_t total_bytes = output.range({0, op.size()}).bytes();
-  if (is_worth_stripes(op, total_bytes)) {
+  const Team& team = op.team();
+  if (is_worth_a_ring(op, total_bytes) && team.sites() <= kMostPeers && team.has_equal_sites()) {
+    co_await swap_in_stripes(op, output);
+  } else if (is_worth_stripes(op, total_bytes)) {
     co_await pass_round_in_stripes(op, output);
   } else if (is_worth_a_ring(op, total_bytes)) {
     co_await pass_round_sites(op, output);

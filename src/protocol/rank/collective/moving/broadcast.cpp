@@ -13,7 +13,7 @@ Step spread_short(Operation& op, View data, int root) {
 }
 
 Step spread_within_site(Operation& op, View data, const Pipeline& pipeline) {
-  const Pieces pieces(data, op.tuning().fan_out_bytes);
+  const Pieces pieces(data, op.tuning().fan_out_piece());
   Transfers receives(op, kPiecesInFlight);
   Transfers sends(op, kPiecesInFlight * pipeline.children.size());
   std::uint64_t posted = 0;

@@ -27,7 +27,7 @@ Step await_invitations(Operation& op, const Branches& children) {
 
 Step lead_site(Operation& op, View data, const Pipeline& pipeline) {
   const Pieces crossing(data, op.tuning().crossing_bytes);
-  const Pieces local(data, op.tuning().fan_out_bytes);
+  const Pieces local(data, op.tuning().fan_out_piece());
   Transfers receives(op, kPiecesPosted);
   Transfers invitations(op, kPiecesPosted / kPiecesPerInvitation + 2);
   Transfers forwards(op, kPiecesPosted * pipeline.next_sites.size());

@@ -86,7 +86,7 @@ Step reduce_to_owners(Operation& op, const Slicing& slicing, View input, std::by
     }
     const Round round(op, slicing, part);
     round.for_each_heir([&](int heir, Slice slice) {
-      sends.send_slice(heir, {held + slice.offset, slice.bytes});
+      sends.send(heir, {held + slice.offset, slice.bytes});
     });
     if (!round.is_owner()) continue;
     const Slice slice = round.own_slice();
@@ -119,7 +119,7 @@ Step spread_from_owners(Operation& op, const Slicing& slicing, std::byte* work) 
     const Round round(op, slicing, part);
     if (round.is_owner()) {
       const Slice slice = round.own_slice();
-      sends.send_slice(round.other_source(), {work + slice.offset, slice.bytes});
+      sends.send(round.other_source(), {work + slice.offset, slice.bytes});
     }
     round.for_each_heir([&](int heir, Slice slice) {
       receives.receive(heir, {work + slice.offset, slice.bytes});

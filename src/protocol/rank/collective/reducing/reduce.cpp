@@ -5,6 +5,7 @@
 #include "protocol/rank/collective/reducing/short_reductions.h"
 #include "protocol/rank/collective/run_ahead.h"
 #include "protocol/rank/collective/transfers.h"
+#include "protocol/rank/collective/tree.h"
 
 namespace sluice::collective {
 namespace {
@@ -16,8 +17,9 @@ class NothingToCombine final : public Reduction {
 };
 NothingToCombine nothing_to_combine;
 
+// Among a few sites the tree crosses the network once, and halving several times.
 bool is_short(const Operation& op, const View& input) {
-  return input.bytes() <= op.tuning().short_bytes;
+  return input.bytes() <= (op.team().sites() <= kMostPeers ? 3 : 1) * op.tuning().short_bytes;
 }
 
 std::size_t full_segment(const Operation& op, const Reduction& reduction) {

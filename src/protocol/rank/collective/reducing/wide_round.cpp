@@ -41,7 +41,7 @@ Step reduce_wide(Operation& op, WideRound round, Transfers& sends, const std::by
   // Sends come first: a receive may make its copy at once, and the others would wait for that.
   for (int nth = 1; nth < round.width; ++nth) {
     const Slice slice = slice_of(round, partner(op, round, nth));
-    sends.send_slice(partner(op, round, nth), {held + slice.offset, slice.bytes});
+    sends.send(partner(op, round, nth), {held + slice.offset, slice.bytes});
   }
   Transfers receives(op, round.width - 1);
   for (int nth = 1; nth < round.width; ++nth) {
@@ -64,7 +64,7 @@ Step reduce_wide(Operation& op, WideRound round, Transfers& sends, const std::by
 Step spread_wide(Operation& op, WideRound round, Transfers& sends, std::byte* work) {
   const Slice own = slice_of(round, op.self());
   for (int nth = 1; nth < round.width; ++nth) {
-    sends.send_slice(partner(op, round, nth), {work + own.offset, own.bytes});
+    sends.send(partner(op, round, nth), {work + own.offset, own.bytes});
   }
   Transfers receives(op, round.width - 1);
   for (int nth = 1; nth < round.width; ++nth) {

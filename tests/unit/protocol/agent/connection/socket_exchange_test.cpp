@@ -43,7 +43,8 @@ struct Host {
                     .get()),
         network(network_loop, std::move(listener), addresses),
         links({.self = self, .nodes = kShape.nodes}, network, records, os::now()),
-        sockets(lines_loop, segment, network),
+        lanes(network_loop, segment, network),
+        sockets(lines_loop, segment, network, lanes),
         broker(kShape, self, key, network, sockets) {
     network.serve(links);
     links.share_port_with(broker);
@@ -69,6 +70,7 @@ struct Host {
   RecordStream records;
   Network network;
   LinkSet links;
+  LaneExchange lanes;
   SocketExchange sockets;
   ConnectionBroker broker;
 };

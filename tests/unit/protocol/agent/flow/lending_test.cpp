@@ -12,7 +12,11 @@ class Lending : public ::testing::Test {
  protected:
   static constexpr int kMachines = 49;
   static constexpr NodeId kRelayed = kMachines - 1;
-  static constexpr CreditLimits kLimits{.standing_total = (kMachines - 1) * 2 * kKiB};
+  static constexpr CreditLimits kLimits{.standing_total = (kMachines - 1) * 2 * kKiB,
+                                        .ample_total = 0};
+
+  explicit Lending(const CreditLimits& limits = kLimits)
+      : cluster({.shape = {.ranks = kMachines, .nodes = kMachines}}, limits) {}
 
   void all_send(int messages) {
     for (NodeId node = 1; node < kMachines; ++node) cluster.send(node, 0, messages, kResult);
@@ -40,7 +44,7 @@ class Lending : public ::testing::Test {
     return peak;
   }
 
-  TestCluster cluster{{.shape = {.ranks = kMachines, .nodes = kMachines}}, kLimits};
+  TestCluster cluster;
 };
 
 TEST_F(Lending, ShrinksAsAPoolFills) {
@@ -87,28 +91,6 @@ TEST_F(Lending, ALoanBringsTheNextStandingCreditWithIt) {
   EXPECT_EQ(delivered(), 4);
 }
 
-TEST_F(Lending, ABurstLikeTheLastNeedsOneLoan) {
-  const auto loans_for_a_trickle = [&] {
-    const std::uint64_t before = cluster[0].writes;
-    for (int i = 0; i < 4; ++i, cluster.run(250us)) cluster.send(kRelayed, 0, 3, kResult);
-    cluster.run(10ms);
-    return cluster[0].writes - before;
-  };
-  EXPECT_EQ(loans_for_a_trickle(), 2);
-  EXPECT_EQ(loans_for_a_trickle(), 1);
-}
-
-TEST_F(Lending, AGuessThatWasTooHighIsGivenBack) {
-  cluster[0].pressure = PoolPressure::kCritical;
-  all_send(30);
-  cluster.run(150ms);
-  for (int round = 1; round <= 3; ++round) {
-    all_send(1);
-    cluster.run(80ms);
-    EXPECT_EQ(delivered(), (30 + round) * (kMachines - 1));
-  }
-}
-
 TEST_F(Lending, ASourceTakesNoMoreFromARankThanItsQuota) {
   cluster[0].is_frozen = true;
   cluster.send(kRelayed, 0, static_cast<int>(kLimits.queued_total / kResult / 2), kResult);
@@ -117,6 +99,47 @@ TEST_F(Lending, ASourceTakesNoMoreFromARankThanItsQuota) {
   cluster.send(kRelayed, 0, static_cast<int>(kLimits.queued_total / kResult / 2), kResult);
   cluster.run(1ms);
   EXPECT_FALSE(cluster[kRelayed].machine.accepts_from(kRelayed));
+}
+
+class AmpleCredit : public Lending {
+ protected:
+  static constexpr int kBurst = 20;
+
+  AmpleCredit() : Lending(CreditLimits{}) {
+    all_send(kBurst);
+    cluster.run(100ms);
+  }
+
+  bool burst_needs_no_round_trip() {
+    const int before = delivered();
+    cluster.send(kRelayed, 0, kBurst, kResult);
+    cluster.run(4 * cluster.delay);
+    const bool has_arrived = delivered() - before == kBurst;
+    cluster.run(100ms);
+    return has_arrived;
+  }
+};
+
+TEST_F(AmpleCredit, SparesASecondBurstTheRoundTrip) { EXPECT_TRUE(burst_needs_no_round_trip()); }
+
+TEST_F(AmpleCredit, AddsNothingToALongFlood) {
+  all_send(600);
+  cluster.run(6 * cluster.delay);
+  const CreditLimits limits;
+  EXPECT_LE(peak_on_its_way(12 * cluster.delay), limits.lent_total + limits.standing_total);
+}
+
+TEST_F(AmpleCredit, IsWithdrawnWhenAPoolGetsTight) {
+  cluster[0].pressure = PoolPressure::kHigh;
+  cluster.run(20ms);
+  all_send(40);
+  const CreditLimits limits;
+  EXPECT_LE(peak_on_its_way(150ms),
+            limits.lent_total_under(PoolPressure::kHigh) + limits.standing_total);
+  EXPECT_EQ(delivered(), (kBurst + 40) * (kMachines - 1));
+
+  cluster[0].pressure = PoolPressure::kLow;
+  for (int burst = 0; burst < 2; ++burst) EXPECT_FALSE(burst_needs_no_round_trip());
 }
 
 }  // namespace

@@ -17,7 +17,14 @@ class ConnectedPair {
  public:
   static constexpr std::size_t kEagerBytes = 64;
   static constexpr BulkLimits kLimits{
-      .least_bytes = 32, .frame_bytes = 100, .bytes_worth_a_dial = 0};
+      .least_bytes = 32, .frame_bytes = 100, .push_window_bytes = 0, .bytes_worth_a_dial = 0};
+  static constexpr BulkLimits kWithPushes{.least_bytes = 32,
+                                          .frame_bytes = 100,
+                                          .push_window_bytes = 400,
+                                          .early_bytes = 250,
+                                          .bytes_worth_a_dial = 0};
+
+  explicit ConnectedPair(const BulkLimits& chosen = kLimits) : limits(chosen) {}
 
   // One direction of a connection.
   struct Pipe {
@@ -38,9 +45,10 @@ class ConnectedPair {
           endpoint({.self = rank,
                     .ranks = 2,
                     .pool = pool,
+                    .send_area = send_area,
                     .max_payload = kEagerBytes,
                     .connections = this,
-                    .bulk = kLimits},
+                    .bulk = both.limits},
                    *this) {}
 
     std::optional<Bytes> reserve(RankId, std::size_t bytes) override {
@@ -93,6 +101,10 @@ class ConnectedPair {
       }
       return in_flight.size() - before;
     }
+    std::uint64_t bytes_unacknowledged(ConnectionId id) override {
+      return pair.connections.at(id).from[self].in_flight.size();
+    }
+    Duration least_round_trip(ConnectionId) override { return {}; }
     void close(ConnectionId id) override { pair.connections.at(id).is_reset |= pair.resets_arrive; }
     bool job_is_stopped() const override { return false; }
     void expect(const Outlook&) override {}
@@ -104,6 +116,7 @@ class ConnectedPair {
     ConnectedPair& pair;
     RankId self;
     Blob pool = Blob(kMiB / 16);
+    Blob send_area = Blob(pair.limits.push_window_bytes > 0 ? kMiB / 16 : 0);
     Blob reserved;
     std::deque<std::pair<PacketHeader, Blob>> outbox;
     std::deque<RankConnection> news;
@@ -139,8 +152,9 @@ class ConnectedPair {
   }
   Connection& newest() { return connections.rbegin()->second; }
 
+  const BulkLimits limits;
   Time now = Time{} + std::chrono::hours(1);
-  std::size_t window = 1000;
+  std::size_t window = 2000;
   std::size_t outbox_packets = 1000;
   bool refuses_dials = false;
   bool drops_dials = false;  // then the caller may answer them

@@ -30,6 +30,7 @@ class Fairness : public ScriptedEndpoint {
       transmit(header.destination, kGranted);
       endpoint.on_packet({.kind = kGrantEnd,
                           .source = header.destination,
+                          .tag = oldest_tags[header.destination],
                           .ack = kFirst,
                           .id = slots,
                           .amount = slots},
@@ -43,6 +44,7 @@ class Fairness : public ScriptedEndpoint {
   }
 
   std::array<int, 2> grants{};
+  std::array<Tag, 2> oldest_tags{};
 
  private:
   void transmit(RankId source, std::uint8_t flags) {
@@ -82,6 +84,15 @@ TEST_F(Fairness, ManyNamedReceivesBetweenAProbeAndTheNextGrant) {
     serve_grants();
   }
   EXPECT_EQ(grants, (std::array{5, 5}));
+}
+
+TEST_F(Fairness, ASenderWhoseOldestMessageHasAnotherTagStillGetsGrants) {
+  oldest_tags[1] = 5;
+  for (int i = 0; i < 100; ++i) {
+    endpoint.start(receive_from(kAnySource));
+    serve_grants();
+  }
+  EXPECT_GE(std::ranges::min(grants), 45);
 }
 
 }  // namespace

@@ -42,7 +42,7 @@ std::string allowed_by(const SenderHold& hold) {
 TEST(ReceiverHold, AllowsOnlyRepliesToWhatHasBeenSent) {
   ReceiverHold hold;
   EXPECT_EQ(allowed_by(hold), "");
-  hold.reject(1);
+  hold.reject(1, {});
   EXPECT_FALSE(hold.send_rejection(kIsFull));
   EXPECT_EQ(allowed_by(hold), "");
   EXPECT_TRUE(hold.send_rejection(kHasRoom));

@@ -5,47 +5,10 @@
 #include <deque>
 #include <vector>
 
-#include "protocol/rank/endpoint.h"
+#include "side.h"
 
 namespace sluice::testing {
 namespace {
-
-class Side : private Port {
- public:
-  explicit Side(RankId self) : endpoint({.self = self, .ranks = 2, .pool = pool_}, *this) {}
-
-  // False if there was nothing to do.
-  bool pass_to(Side& other) {
-    const bool pumped = endpoint.pump();
-    const auto packets = std::exchange(sent_, {});
-    for (const auto& [header, payload] : packets) other.endpoint.on_packet(header, payload);
-    return pumped || !packets.empty();
-  }
-
- private:
-  std::optional<Bytes> reserve(RankId, std::size_t bytes) override {
-    payload_.resize(bytes);
-    return payload_;
-  }
-  void commit(const PacketHeader& header) override {
-    queries += header.kind == PacketKind::kQuery;
-    sent_.emplace_back(header, payload_);
-  }
-  bool is_local(RankId) const override { return false; }
-  bool is_closed(RankId) const override { return false; }
-  void set_closed(bool) override {}
-  void raise_alert(Time) override {}
-  bool read_memory(RankId, std::uint64_t, Bytes) override { return false; }
-  Time now() const override { return {}; }
-
-  std::vector<std::byte> pool_{kSmallestPool};
-  std::vector<std::byte> payload_;
-  std::vector<std::pair<PacketHeader, std::vector<std::byte>>> sent_;
-
- public:
-  Endpoint endpoint;
-  int queries = 0;
-};
 
 class QueryCost : public ::testing::TestWithParam<RankId> {
  protected:

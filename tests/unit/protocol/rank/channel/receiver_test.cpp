@@ -102,6 +102,38 @@ TEST_F(Receiving, GrantedMessageBeyondItsGrantIsRefused) {
   EXPECT_FALSE(post(1).done);
 }
 
+class AdvisedPool : public Receiving {
+ protected:
+  void start_collective() { endpoint.start(collective_); }
+  std::uint64_t advised_messages() {
+    return endpoint.counters().pool_wanted_bytes /
+           (SlotArena::slots_for(kLarge) * SlotArena::kFootprint);
+  }
+
+ private:
+  SendRequest collective_{.destination = kPeer, .context = 1};  // odd contexts are collective
+};
+
+TEST_F(AdvisedPool, StepsDoNotAddUpWhenTheChannelReopensAfterTheCollective) {
+  overflow_and_grant();
+  feed(message(1, 1, kGranted));
+  ASSERT_TRUE(post(1).done);
+  start_collective();
+  const auto slots = static_cast<std::uint32_t>(SlotArena::slots_for(kLarge));
+  feed({.kind = kGrantEnd, .id = slots, .amount = slots});
+  feed(message(2, 2, kGranted));
+  feed({.kind = kGrantEnd});
+  EXPECT_EQ(advised_messages(), 2U);
+}
+
+TEST_F(AdvisedPool, BacklogThatOutlastsACollectiveCountsInFull) {
+  overflow_and_grant();
+  start_collective();
+  feed(message(1, 1, kGranted));
+  feed({.kind = kGrantEnd});
+  EXPECT_EQ(advised_messages(), 2U);
+}
+
 TEST_F(Receiving, GrantEndReopensTheChannelOnce) {
   overflow_and_grant();
   const std::array receives{&post(1), &post(2)};

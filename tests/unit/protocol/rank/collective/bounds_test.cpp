@@ -48,6 +48,18 @@ TEST(CollectiveBounds, AShortAllreduceTakesAboutTwoMessagesForEachRankAndMachine
   }
 }
 
+TEST(CollectiveBounds, SmallBlocksOfAnAlltoallAreBundledEvenIfTheyExceedASegment) {
+  constexpr int kRanks = 128;
+  constexpr std::size_t kSegment = 4 * kKiB;
+  TestJob job({{kRanks, 8}, {.segment_bytes = kSegment}});
+  Buffers data(kRanks, 3 * kSegment);
+  const std::vector<Blocks> blocks = data.as_blocks();
+  ASSERT_TRUE(
+      job.run([&](Operation& op) { return alltoall(op, blocks[op.self()], blocks[op.self()]); }));
+  EXPECT_EQ(job.traffic().messages, 3U * 7 * kRanks);
+  EXPECT_LE(job.peak_scratch_bytes(), 4 * kSegment);
+}
+
 TEST(CollectiveBounds, AShortAllreduceOnFourMachinesHasNoRankSendToTwoOfThem) {
   for (const JobShape& shape : {JobShape{32, 4}, {13, 4}, {9, 3}}) {
     TestJob job({shape});

@@ -84,7 +84,8 @@ TEST(TruncatedBlock, LeavesTheNeighboursWhole) {
 using Reducer = Step (*)(Operation&, View, View, Reduction&);
 
 // Each rank in turn has another length than the rest.
-void expect_to_notice(Reducer reducer, JobShape shape, std::size_t usual, std::size_t odd) {
+void expect_to_notice(Reducer reducer, JobShape shape, std::size_t usual, std::size_t odd,
+                      bool all_must = false) {
   const Tuning small{.short_bytes = kWord, .segment_bytes = 16 * kWord, .slice_bytes = 2 * kWord};
   for (int odd_rank = 0; odd_rank < shape.ranks; ++odd_rank) {
     SCOPED_TRACE(testing::Message() << "rank " << odd_rank << " of " << shape.ranks << " has "
@@ -100,6 +101,7 @@ void expect_to_notice(Reducer reducer, JobShape shape, std::size_t usual, std::s
     }));
     for (int rank = 0; rank < shape.ranks; ++rank) {
       if (job.mismatch(rank) != Mismatch::kNone) continue;
+      ASSERT_FALSE(all_must) << rank;
       // Only an allreduce may let a rank go, which then has all that it asked for.
       ASSERT_EQ(data[rank].words(), reference_reduction(0, shape.ranks, std::min(usual, odd)));
     }
@@ -116,6 +118,17 @@ TEST(DifferentLengths, AreNoticedWhereverTheSegmentsEnd) {
         for (const std::size_t odd : {16, 17, 32, 35, 48}) {
           if (usual != odd) expect_to_notice(reducer, shape, usual, odd);
         }
+      }
+    }
+  }
+}
+
+// With 17 ranks, the lengths are compared before the data moves.
+TEST(DifferentLengths, AreNoticedByEveryRankOfAShortScan) {
+  for (const Reducer reducer : {scan, exclusive_scan}) {
+    for (int ranks = 2; ranks <= 18; ++ranks) {
+      for (const auto& [usual, odd] : {std::pair{0, 1}, {1, 0}, {1, 2}, {3, 8}, {8, 9}, {9, 2}}) {
+        expect_to_notice(reducer, {ranks, 1}, usual, odd, /*all_must=*/true);
       }
     }
   }

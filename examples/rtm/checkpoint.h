@@ -1,0 +1,26 @@
+// Saves the image so far, so that a job which is restarted need not begin again.
+#pragma once
+
+#include <string>
+
+#include "image_stack.h"
+
+namespace rtm {
+
+// All ranks make the same calls, and must see the same file. With no path, the calls do nothing.
+class Checkpoint {
+ public:
+  Checkpoint(std::string path, int shots, int rank)
+      : path_(std::move(path)), shots_(shots), rank_(rank) {}
+
+  // Returns how many shots are in the strip now, which is 0 if there is no file yet.
+  int load(Image& own_strip) const;
+  void save(int shots_done, const Image& own_strip) const;
+
+ private:
+  std::string path_;
+  int shots_;
+  int rank_;
+};
+
+}  // namespace rtm

@@ -1,0 +1,60 @@
+// The real sockets of a machine's lanes, in its agent. The LaneKeeper decides, and this class makes
+// the system calls. It runs on the agent's thread.
+//
+// A rank that sees an open lane calls on a line of its own (shm/broker_line.h). From then on it is
+// sent each lane's ticket with two descriptors: the socket, and an epoll that all ranks share.
+#pragma once
+
+#include "agent/network.h"
+#include "protocol/agent/lane/lane_sockets.h"
+#include "shm/shared_lane_wire.h"
+
+namespace sluice {
+
+class LaneExchange final : public shm::SharedLaneWire, public LaneSockets {
+ public:
+  LaneExchange(os::EventLoop& loop, const shm::Segment& segment, Network& network);
+  ~LaneExchange() override;
+
+  void add_line(RankId rank, os::FileDescriptor line);
+
+ private:
+  struct Socket {
+    os::FileDescriptor fd;
+    std::vector<LaneTicket> tickets;
+  };
+  struct Rank {
+    os::FileDescriptor line;
+    std::uint64_t slots_to_offer = 0;
+  };
+
+  int socket_of(int slot) const override { return sockets_[slot].fd.get(); }
+  std::uint64_t poll() override;
+  void show(LaneVisit /*visit*/) override {}
+  void wake_agent() override { segment().machine().has_news.store(true); }
+
+  bool adopt(ConnectionId connection, std::vector<LaneTicket> tickets) override;
+  void reset(int slot) override;
+  void announce_changes() override;
+  bool has_bytes_in_flight(int slot) override;
+  bool is_shown_by_a_rank(LaneVisit visit) const override;
+  std::optional<bool> revoke_commit(int slot) override;
+  void withdraw_for_pump(int slot) override;
+  void on_deserted(int slot) override { segment().agent().quarantined.remove(slot); }
+  void watch(bool is_watching) override;
+  void call_for_help() override;
+
+  void announce_to(std::int32_t index);
+
+  os::EventLoop& loop_;
+  Network& network_;
+  // The agent has its own, since a rank may be stopped just after it has taken an event.
+  os::FileDescriptor ranks_epoll_;
+  os::FileDescriptor own_epoll_;
+  bool is_watching_ = false;
+  bool may_have_events_ = true;
+  std::vector<Socket> sockets_;  // by slot
+  std::vector<Rank> ranks_;
+};
+
+}  // namespace sluice

@@ -1,0 +1,95 @@
+#include "cli/run/spreading.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "cli/run/slurm.h"
+
+namespace sluice::cli {
+namespace {
+
+using namespace launch;
+
+// The others describe this host or this login, and the ranks get their own host's.
+bool holds_on_other_hosts(std::string_view entry) {
+  constexpr std::array kLocal{"HOST=", "HOSTNAME=",        "DISPLAY=",     "KRB5CCNAME=",
+                              "SSH_",  "XDG_RUNTIME_DIR=", "XDG_SESSION_", "DBUS_SESSION_"};
+  return entry.find('=') != std::string_view::npos &&
+         std::ranges::none_of(kLocal,
+                              [&](const char* prefix) { return entry.starts_with(prefix); });
+}
+
+}  // namespace
+
+int machines_for(int ranks, int available, std::optional<int> ranks_per_machine) {
+  const int each = ranks_per_machine.value_or(1);
+  const int wanted = (ranks + each - 1) / each;
+  // With one machine there is nothing to decide, and other launchers accept any -ppn there too.
+  if (ranks_per_machine && available > 1 && wanted > available) {
+    refuse_usage(fmt::format("{} machines cannot hold {} ranks with -ppn {}; raise it, or lower -n",
+                             available, ranks, each));
+  }
+  return std::min(wanted, available);
+}
+
+Spreading::Spreading(std::optional<HostList> hosts, int spares,
+                     std::optional<int> ranks_per_machine)
+    : hosts_(hosts || is_in_slurm_job() ? std::move(hosts) : HostList::from_environment()),
+      machines_((hosts_ ? static_cast<int>(hosts_->hosts.size()) : nodes_to_spread_over()) -
+                spares),
+      ranks_per_machine_(ranks_per_machine) {
+  if (machines_ < 1) {
+    refuse_usage(fmt::format(
+        "--spares {} leaves no machine for the ranks; lower it, or give more hosts", spares));
+  }
+  if (!hosts_) return;
+  for (const HostList::Host& spare : std::span(hosts_->hosts).subspan(machines_))
+    spare_hosts_.push_back(spare.name);
+  hosts_->hosts.resize(machines_);
+  for (HostList::Host& host : hosts_->hosts) host.slots = ranks_per_machine.value_or(host.slots);
+}
+
+int Spreading::default_ranks() const {
+  if (hosts_) return hosts_->slots();
+  return ranks_per_machine_ ? static_cast<int>(std::min<std::int64_t>(
+                                  std::int64_t{machines_} * *ranks_per_machine_, INT32_MAX))
+                            : 1;
+}
+
+void Spreading::apply_to(RunOptions& options) const {
+  const int machines = machines_for(options.job.shape.ranks, machines_, ranks_per_machine_);
+  if (hosts_) {
+    use_hosts(options);
+  } else if (machines + options.spares > 1 || needs_a_step_for_one_machine()) {
+    options.starter = StarterKind::kSrun;
+    options.job.shape.nodes = machines;
+    if (options.first_port == 0) options.first_port = first_slurm_port();
+  }
+  if (!options.has_front() && options.restarts > 0) options.starter = StarterKind::kFork;
+}
+
+void Spreading::use_hosts(RunOptions& options) const {
+  const std::vector<int> counts = hosts_->deal(options.job.shape.ranks);
+  HostList used = *hosts_;
+  used.hosts.resize(counts.size());
+  if (spare_hosts_.empty() && used.is_only_this_machine()) return;
+
+  const std::optional<JobShape> shape = JobShape::of(counts);
+  if (!shape) {
+    refuse_usage(
+        fmt::format("the number of slots changes over {} times in {}; sort the hosts by it",
+                    JobShape::kMostBands - 1, used.source));
+  }
+  options.job.shape = *shape;
+  options.starter = StarterKind::kSsh;
+  for (const HostList::Host& host : used.hosts) options.hosts.push_back(host.name);
+  options.hosts.insert(options.hosts.end(), spare_hosts_.begin(), spare_hosts_.end());
+  options.directory = std::filesystem::current_path();
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    if (holds_on_other_hosts(*entry)) options.inherited.emplace_back(*entry);
+  }
+}
+
+}  // namespace sluice::cli

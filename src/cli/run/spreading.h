@@ -1,0 +1,31 @@
+// Which machines a job takes, when it is `sluice run` that starts them. These throw LaunchError.
+#pragma once
+
+#include "cli/run/host_list.h"
+#include "launch/run_options.h"
+
+namespace sluice::cli {
+
+// Those of a list of hosts, or else the nodes of a Slurm allocation, or else this one. The spares
+// are the last.
+class Spreading {
+ public:
+  Spreading(std::optional<HostList> hosts, int spares, std::optional<int> ranks_per_machine);
+
+  int default_ranks() const;
+  // Fills in the job's shape, its starter and what that needs.
+  void apply_to(launch::RunOptions& options) const;
+
+ private:
+  void use_hosts(launch::RunOptions& options) const;
+
+  std::optional<HostList> hosts_;
+  std::vector<std::string> spare_hosts_;
+  int machines_;
+  std::optional<int> ranks_per_machine_;
+};
+
+// How many of the `available` machines the ranks need.
+int machines_for(int ranks, int available, std::optional<int> ranks_per_machine);
+
+}  // namespace sluice::cli

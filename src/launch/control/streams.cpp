@@ -1,0 +1,118 @@
+#include "launch/control/streams.h"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/ioctl.h>
+
+#include "base/check.h"
+
+namespace sluice::launch {
+namespace {
+
+constexpr std::size_t kWindow = 64 * kKiB;
+
+}  // namespace
+
+std::size_t bytes_in_pipe(int pipe) {
+  int bytes = 0;
+  ioctl(pipe, FIONREAD, &bytes);
+  return bytes;
+}
+
+StreamSender::StreamSender(os::EventLoop& loop, int stream, os::FileDescriptor pipe,
+                           std::size_t memory)
+    : loop_(loop), stream_(stream), pipe_(std::move(pipe)), memory_(memory) {
+  fcntl(pipe_.get(), F_SETFL, O_NONBLOCK);
+}
+
+void StreamSender::start(Line& line) {
+  SLUICE_CHECK(can_start_again());
+  line_ = &line;
+  sent_ = taken_ = 0;
+  has_sent_end_ = false;
+  send_more();
+}
+
+void StreamSender::on_taken(const Message& body) {
+  taken_ += body.at(1).get<std::size_t>();
+  send_more();
+}
+
+void StreamSender::ignore_window(bool is_ignored) {
+  ignores_window_ = is_ignored;
+  send_more();
+}
+
+void StreamSender::discard_the_rest() {
+  line_ = nullptr;
+  taken_ = sent_;
+  watch(true);
+}
+
+bool StreamSender::is_drained() const { return bytes_in_pipe(pipe_.get()) == 0; }
+
+void StreamSender::send_more() {
+  while (!has_sent_end_ && (ignores_window_ || sent_ - taken_ < kWindow)) {
+    std::array<char, kWindow / 2> room;
+    std::string bytes;
+    if (sent_ < read_) {
+      bytes = remembered_.substr(sent_, room.size());
+    } else {
+      const ssize_t count = read(pipe_.get(), room.data(), room.size());
+      if (count < 0) return watch(true);
+      bytes.assign(room.data(), count);
+      read_ += count;
+      if (read_ <= memory_) remembered_ += bytes;
+    }
+    sent_ += bytes.size();
+    has_sent_end_ = bytes.empty();
+    if (!line_) return discard_the_rest();
+    line_->send(Word::kData, Message::array({stream_, std::move(bytes)}));
+  }
+  watch(false);
+}
+
+void StreamSender::watch(bool is_wanted) {
+  if (std::exchange(is_watching_, is_wanted) == is_wanted) return;
+  if (!is_wanted) return loop_.remove(pipe_.get());
+  loop_.add(pipe_.get(), EPOLLIN, [this](std::uint32_t) { send_more(); });
+}
+
+StreamReceiver::StreamReceiver(os::EventLoop& loop, int stream, os::FileDescriptor pipe, Line& line)
+    : loop_(loop), stream_(stream), pipe_(std::move(pipe)), line_(line) {
+  fcntl(pipe_.get(), F_SETFL, O_NONBLOCK);
+}
+
+void StreamReceiver::on_data(const Message& body) {
+  const auto& bytes = body.at(1).get_ref<const std::string&>();
+  has_ended_ = bytes.empty();
+  waiting_ += bytes;
+  write_more();
+}
+
+std::pair<os::FileDescriptor, std::string> StreamReceiver::release() {
+  watch(false);
+  return {std::move(pipe_), std::move(waiting_)};
+}
+
+// If the reader is gone, whoever watches that process says so.
+void StreamReceiver::write_more() {
+  ssize_t count = waiting_.empty() ? 0 : write(pipe_.get(), waiting_.data(), waiting_.size());
+  if (count < 0 && errno != EAGAIN) count = std::ssize(waiting_);
+  if (count > 0) {
+    waiting_.erase(0, count);
+    written_ += count;
+    line_.send(Word::kTaken, Message::array({stream_, count}));
+  }
+  watch(!waiting_.empty());
+  if (waiting_.empty()) waiting_.shrink_to_fit();
+  if (waiting_.empty() && has_ended_) pipe_ = {};
+}
+
+void StreamReceiver::watch(bool is_wanted) {
+  if (std::exchange(is_watching_, is_wanted) == is_wanted) return;
+  if (!is_wanted) return loop_.remove(pipe_.get());
+  loop_.add(pipe_.get(), EPOLLOUT, [this](std::uint32_t) { write_more(); });
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,86 @@
+// What a front, its keepers and their agents say to each other.
+//
+// The front is the command that the user typed. A starter brings a keeper to life on each machine,
+// with an Invitation, and the keeper calls the front. For each attempt it forks an agent.
+#pragma once
+
+#include "launch/net/secure_connection.h"
+#include "launch/run_options.h"
+#include "os/socket_address.h"
+#include "protocol/job/coordinator.h"
+
+namespace sluice {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Blame, kind, machine)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFailure, declared_by, exit_code, cause, blame)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, kind, exit_code, cause, blame)
+
+namespace launch {
+
+// Each comment begins with the word's body.
+enum class Word : std::uint8_t {
+  // From the front.
+  kJob,      // pack(RunOptions), first of all
+  kBegin,    // Orders
+  kSignal,   // its number
+  kKill,     // nothing: end the attempt without a grace
+  kDismiss,  // the job's exit code, last of all
+
+  // To the front.
+  kReady,        // Whereabouts
+  kUnfit,        // why this keeper can take no part
+  kTerminated,   // nothing: the keeper itself has had SIGTERM
+  kLines,        // an agent's, for the user
+  kReport,       // machine 0's report so far, as text
+  kInterrupted,  // nothing: a signal to end the job has found the ranks still running
+  kInputRead,    // how many bytes rank 0 has read; see front/lent_input.h
+  kEnded,        // Outcome
+
+  // Either way.
+  kFailure,  // JobFailure
+  kData,     // the stream's descriptor, and bytes; see streams.h
+  kTaken,    // the stream's descriptor, and a count
+};
+
+struct Invitation {
+  std::string build;  // all that follows on the line needs the same at both ends
+  std::string secret;
+  KeeperId keeper = 0;
+  std::string socket_name;         // for a keeper that was forked; otherwise the rest holds
+  std::string network;             // own_network() of the front
+  std::vector<std::string> hosts;  // its addresses, to be tried in turn
+  std::uint16_t port = 0;
+
+  Key key() const { return derive_key(Key{}, {"front key", secret}); }
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Invitation, build, secret, keeper, socket_name,
+                                                network, hosts, port)
+
+struct Whereabouts {
+  std::string host_name;
+  std::string boot_id;
+  std::string link_address;  // the bytes of an os::SocketAddress; loopback is the front's host
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Whereabouts, host_name, boot_id, link_address)
+
+// Every machine gets all the addresses and names, so they are packed.
+struct Orders {
+  std::int32_t attempt = 0;
+  NodeId machine = 0;
+  std::string seed;  // of this attempt's key, so that no message of another can enter it
+  std::string link_addresses;
+  std::string host_names;  // a line each
+  std::int32_t nodes_on_host = 1;
+  std::int64_t elapsed_ns = 0;  // of the whole job
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Orders, attempt, machine, seed, link_addresses, host_names,
+                                   nodes_on_host, elapsed_ns)
+
+// Of rank 0's input, so much is reported on as it is read.
+inline constexpr std::size_t kLongestLoan = 4 * kKiB;
+
+Message pack(RunOptions options);
+RunOptions unpack_options(const Message& message);
+
+}  // namespace launch
+}  // namespace sluice

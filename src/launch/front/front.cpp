@@ -1,0 +1,244 @@
+#include "launch/front/front.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "launch/join/join_host.h"
+#include "os/exit_status.h"
+
+namespace sluice::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Beyond the ranks' own time after an interrupt, for the machines to end.
+constexpr Duration kMachineEndLimit = kFarewellLimit + 1s;
+// For dismissed keepers to exit, and for srun or ssh to notice.
+constexpr Duration kDismissalLimit = 10s;
+
+Coordinator::Config coordination_of(const RunOptions& options) {
+  return {.machines = options.job.shape.nodes,
+          .spares = options.spares,
+          .restarts = options.restarts,
+          .silence_limit = options.job.silence_limit,
+          .start_timeout = options.start_timeout(),
+          .may_queue = options.starter == StarterKind::kSrun};
+}
+
+}  // namespace
+
+Front::Front(const RunOptions& options, Console& console, RankSessions& sessions)
+    : options_(options),
+      console_(console),
+      sessions_(sessions),
+      door_(options),
+      starter_(start_keepers()),
+      watchers_(options.job_id, loop_),
+      coordinator_(coordination_of(options), *this, os::now()),
+      switchboard_(loop_, std::move(door_), options.keepers(),
+                   {[this](KeeperId keeper) {
+                      if (!coordinator_.is_over()) starter_->on_first_call(keeper);
+                    },
+                    [this](KeeperId keeper) { return coordinator_.on_heard(keeper, os::now()); },
+                    std::bind_front(&Front::on_word, this)}),
+      whereabouts_(options.keepers()) {
+  streams_.emplace(options, console, loop_,
+                   messages_ ? std::move(messages_->reader) : os::FileDescriptor());
+  signals_.emplace(loop_, SignalWatch::Handlers{
+                              .on_interrupt = std::bind_front(&Front::on_interrupt, this),
+                              .on_child_exited = std::bind_front(&Front::on_child_exited, this),
+                              .on_user_signal = std::bind_front(&Front::on_user_signal, this)});
+  const Message job = pack(options);
+  for (KeeperId keeper = 0; keeper < options.keepers(); ++keeper)
+    switchboard_.line(keeper).send(Word::kJob, job);
+}
+
+std::unique_ptr<Starter> Front::start_keepers() {
+  if (options_.has_local_nodes())
+    return start_by_fork(options_, door_.invitation, door_.listener.get(), console_, sessions_);
+  const int messages = messages_.emplace().writer.get();
+  return options_.starter == StarterKind::kSrun
+             ? start_by_srun(options_, door_.invitation, messages)
+             : start_by_ssh(options_, door_.invitation, messages);
+}
+
+Ending Front::run() {
+  const auto kill_ranks = [this] {
+    fail_as_interrupted();
+    tell_machines(Word::kKill);
+  };
+  while (!(coordinator_.is_over() && streams_->has_forwarder_all_pipes()) &&
+         !countdown_.advance(kill_ranks)) {
+    turn(countdown_.deadline());
+  }
+  const Outcome outcome = final_outcome();
+  if (outcome.kind == Outcome::Kind::kSpoilt) say(outcome.cause);
+  const Report final_report = report(outcome);
+  dismiss_keepers(final_report.exit_code);
+
+  Ending ending{final_report.exit_code,
+                interrupted_by_ != 0 && outcome.kind == Outcome::Kind::kFailed};
+  // If it came after the ranks' end, it is the wait for the reader that must answer it.
+  if (!were_ranks_interrupted_ && coordinator_.is_over() && has_had_only_a_sigterm()) {
+    ending.interrupted = false;
+    put_back_the_sigterm();
+  } else if (interrupted_by_ != 0 && !has_had_only_a_sigterm()) {
+    ending.interrupted = true;
+  }
+  FinalReport(options_, 0).write_at_the_end(final_report, ending, console_);
+  return ending;
+}
+
+void Front::turn(Time deadline) {
+  loop_.run_once(std::min({deadline, streams_due_at_, os::now() + kHeartbeatInterval}));
+  streams_due_at_ = streams_->advance();
+  if (options_.restarts > 0 && !streams_->can_start_input_again() &&
+      coordinator_.forbid_restarts()) {
+    say("rank 0's input is too long to be read again, so the job will not be restarted");
+  }
+  coordinator_.advance(os::now());
+  if (coordinator_.attempts() == 0 && start_notice_.take_turn(os::now())) tell_of_slow_start();
+}
+
+void Front::tell_of_slow_start() {
+  std::vector<NodeId> awaited;
+  for (KeeperId keeper = 0; keeper < options_.keepers(); ++keeper) {
+    if (whereabouts_[keeper].boot_id.empty()) awaited.push_back(keeper);
+  }
+  // While a step waits for its nodes, srun says so itself.
+  const bool is_queued =
+      options_.starter == StarterKind::kSrun && std::ssize(awaited) == options_.keepers();
+  if (!awaited.empty() && !is_queued)
+    say(start_notice_.line("the start waits for " + name_machines(awaited)));
+}
+
+void Front::on_word(KeeperId keeper, Word word, const Message& body) {
+  const bool is_machine_zero = coordinator_.machine_of(keeper) == 0;
+  switch (word) {
+    case Word::kReady:
+      body.get_to(whereabouts_[keeper]);
+      return coordinator_.on_ready(keeper);
+    case Word::kUnfit:
+      return coordinator_.on_gone(keeper, body.get<std::string>());
+    case Word::kFailure:
+      return coordinator_.on_failure(keeper, body.get<JobFailure>());
+    case Word::kEnded:
+      return coordinator_.on_ended(keeper, body.get<Outcome>());
+    case Word::kData:
+      return streams_->on_output(keeper, is_machine_zero, switchboard_.line(keeper), body);
+    case Word::kTerminated:
+      return coordinator_.on_terminated(keeper, os::now());
+    case Word::kLines:
+      return console_.quote(body.get<std::string>());
+    case Word::kInterrupted:
+      were_ranks_interrupted_ = true;
+      return;
+    default:
+      break;
+  }
+  if (!is_machine_zero) return;
+  if (word == Word::kReport) body.get_to(machine_zeros_report_);
+  if (word == Word::kTaken) streams_->on_input_taken(body);
+  if (word == Word::kInputRead) streams_->on_input_read(body.get<std::size_t>());
+}
+
+void Front::on_child_exited(const EndedChild& child) {
+  sessions_.forget_if_empty(child.group);
+  if (child.pid != console_.forwarder()) return starter_->on_child_exited(child, coordinator_);
+  coordinator_.fail_for_good(launchers_failure(forwarder_death_cause(child.wait_status)));
+}
+
+void Front::on_interrupt(int signal) {
+  if (interrupted_by_ != 0) return countdown_.kill_within({});
+  interrupted_by_ = signal;
+  tell_machines(Word::kSignal, signal);
+  if (signal != SIGTERM || !coordinator_.is_running()) fail_as_interrupted();
+  coordinator_.on_users_interrupt();
+  countdown_.kill_within((signal == SIGTERM ? options_.grace : kInterruptGrace) + kMachineEndLimit);
+}
+
+void Front::fail_as_interrupted() {
+  coordinator_.fail_for_good(launchers_failure(interruption_cause(interrupted_by_), {},
+                                               os::exit_code_for_signal(interrupted_by_)));
+}
+
+void Front::on_user_signal(int signal) {
+  if (coordinator_.is_running()) return tell_machines(Word::kSignal, signal);
+  signals_for_next_attempt_.insert(signal);
+}
+
+void Front::tell_machines(Word word, const Message& body) {
+  for (const KeeperId keeper : coordinator_.roster()) switchboard_.line(keeper).send(word, body);
+}
+
+void Front::begin_attempt() {
+  // A forked keeper that is stopped or dead has no sweeper of its own to keep to its lease.
+  sessions_.forget_the_empty();
+  sessions_.signal_all(SIGKILL);
+  machine_zeros_report_.clear();
+  Orders orders{.attempt = coordinator_.attempts() - 1,
+                .seed = random_bytes(32),
+                .elapsed_ns = (os::now() - began_).count()};
+  std::map<std::string, std::int32_t> nodes_by_boot;
+  for (const KeeperId keeper : coordinator_.roster()) {
+    orders.link_addresses += whereabouts_[keeper].link_address;
+    orders.host_names += host_of(keeper) + "\n";
+    ++nodes_by_boot[whereabouts_[keeper].boot_id];
+  }
+  for (const KeeperId keeper : coordinator_.roster()) {
+    orders.nodes_on_host = nodes_by_boot[whereabouts_[keeper].boot_id];
+    switchboard_.line(keeper).send(Word::kBegin, orders);
+    ++orders.machine;
+  }
+  streams_->start_input(switchboard_.line(coordinator_.roster().front()));
+  for (const int signal : std::exchange(signals_for_next_attempt_, {}))
+    tell_machines(Word::kSignal, signal);
+}
+
+void Front::raise_alarm(const JobFailure& failure) {
+  grace_ends_at_ = os::now() + options_.grace;
+  console_.say_job_failed(failure.cause);
+  tell_machines(Word::kFailure, failure);
+}
+
+std::string Front::host_of(KeeperId keeper) const {
+  return options_.hosts.empty() ? whereabouts_[keeper].host_name : options_.hosts[keeper];
+}
+
+Outcome Front::final_outcome() {
+  Outcome outcome = coordinator_.outcome();
+  outcome.exit_code = exit_code_after(interrupted_by_, outcome);
+  if (!streams_->has_forwarder_all_pipes()) outcome.merge(Outcome::spoilt(kOutputWasLost));
+  if (const int error = streams_->input_error()) {
+    outcome.merge(
+        Outcome::spoilt(fmt::format("rank 0's input was cut short: {}", std::strerror(error))));
+  }
+  return outcome;
+}
+
+void Front::dismiss_keepers(int exit_code) {
+  for (KeeperId keeper = 0; keeper < options_.keepers(); ++keeper)
+    switchboard_.line(keeper).send(Word::kDismiss, exit_code);
+  const Time soon = os::now() + kFarewellLimit;
+  Time limit = coordinator_.is_any_out_of_reach(os::now()) ? soon : os::now() + kDismissalLimit;
+  // The ranks of a forked keeper that has died are owed their grace.
+  if (options_.has_local_nodes()) limit = std::max(limit, grace_ends_at_ + kMachineEndLimit);
+  while (starter_->has_processes() && os::now() < (interrupted_by_ != 0 ? soon : limit))
+    turn(kNever);
+  starter_.reset();
+  streams_.reset();
+  signals_.reset();
+}
+
+Report Front::report(const Outcome& outcome) const {
+  Report report = report_on(options_, outcome, os::now() - began_);
+  report.attempts = coordinator_.attempts();
+  for (const Loss& loss : coordinator_.losses()) {
+    report.lost_machines.push_back({loss.attempt, loss.machine, host_of(loss.keeper)});
+  }
+  if (!machine_zeros_report_.empty()) report.from_machine_zero = Json::parse(machine_zeros_report_);
+  return report;
+}
+
+}  // namespace sluice::launch

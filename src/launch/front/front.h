@@ -1,0 +1,71 @@
+// The front: the command that the user typed, when it is not itself a machine's agent.
+//
+// It has a starter bring up a keeper on each machine, and holds a line to each for signals, input,
+// output and outcomes. It alone prints a failure, writes the report and sets the exit code. What it
+// decides is in protocol/job/coordinator.h.
+#pragma once
+
+#include "launch/ending.h"
+#include "launch/front/front_streams.h"
+#include "launch/front/switchboard.h"
+#include "launch/start_notice.h"
+#include "launch/starters/starter.h"
+#include "launch/status/watchers.h"
+#include "os/clock.h"
+
+namespace sluice::launch {
+
+// Making one starts the keepers. Call run() once, and keep the object until the process exits.
+class Front : private Coordinator::Port {
+ public:
+  Front(const RunOptions& options, Console& console, RankSessions& sessions);
+
+  // Returns when the keepers have been dismissed and the report has been written.
+  Ending run();
+  void tell_watchers(int exit_code) { watchers_.tell_end(exit_code); }
+
+ private:
+  std::unique_ptr<Starter> start_keepers();
+  void turn(Time deadline);
+  void tell_of_slow_start();
+  void on_word(KeeperId keeper, Word word, const Message& body);
+  void on_child_exited(const EndedChild& child);
+  void on_interrupt(int signal);
+  void on_user_signal(int signal);
+  void fail_as_interrupted();
+  void tell_machines(Word word, const Message& body = {});
+  void dismiss_keepers(int exit_code);
+  Outcome final_outcome();
+  Report report(const Outcome& outcome) const;
+
+  void begin_attempt() override;
+  void raise_alarm(const JobFailure& failure) override;
+  void say(const std::string& line) override { console_.say(line); }
+  std::string host_of(KeeperId keeper) const override;
+
+  const RunOptions& options_;
+  Console& console_;
+  RankSessions& sessions_;
+  const Time began_ = os::now();
+  FrontDoor door_;
+  std::optional<Pipe> messages_;      // from srun or ssh
+  std::unique_ptr<Starter> starter_;  // before the loop, of which forked keepers must have no copy
+  os::EventLoop loop_;
+  WatchersDoor watchers_;
+  Coordinator coordinator_;
+  Switchboard switchboard_;
+  std::optional<FrontStreams> streams_;
+  Time streams_due_at_ = kNever;
+  std::optional<SignalWatch> signals_;
+
+  StartNotice start_notice_{options_};
+  std::vector<Whereabouts> whereabouts_;  // by keeper
+  std::string machine_zeros_report_;
+  std::set<int> signals_for_next_attempt_;
+  int interrupted_by_ = 0;
+  bool were_ranks_interrupted_ = false;
+  Countdown countdown_;   // only after an interrupt; otherwise the keepers keep the time
+  Time grace_ends_at_{};  // after the latest failure
+};
+
+}  // namespace sluice::launch

@@ -1,0 +1,81 @@
+#include "launch/front/front_streams.h"
+
+#include <sys/epoll.h>
+
+#include <thread>
+
+#include "launch/starters/starter.h"
+#include "os/clock.h"
+
+namespace sluice::launch {
+namespace {
+
+// A restarted rank 0 must read the same input again.
+constexpr std::size_t kLongestRepeatedInput = 64 * kMiB;
+
+}  // namespace
+
+FrontStreams::FrontStreams(const RunOptions& options, Console& console, os::EventLoop& loop,
+                           os::FileDescriptor messages)
+    : console_(console), loop_(loop), messages_(std::move(messages)) {
+  fcntl(messages_.get(), F_SETFL, O_NONBLOCK);
+  if (messages_) loop.add(messages_.get(), EPOLLIN, [this](std::uint32_t) { pass_on_messages(); });
+  if (!options.relays_input()) return;
+  Pipe pipe;
+  input_.emplace(loop, STDIN_FILENO, std::move(pipe.reader),
+                 options.restarts > 0 ? kLongestRepeatedInput : 0);
+  std::thread(&InputLender::copy_to, lender_, std::move(pipe.writer)).detach();
+}
+
+FrontStreams::~FrontStreams() {
+  if (!messages_) return;
+  pass_on_messages();
+  loop_.remove(messages_.get());
+  std::vector<std::pair<os::FileDescriptor, std::string>> rest;
+  for (auto& [stream, receiver] : output_) rest.push_back(receiver.release());
+  std::erase_if(rest, [](const auto& each) { return each.second.empty(); });
+  if (rest.empty()) return;
+  std::thread([rest = std::move(rest)] {
+    for (const auto& [pipe, text] : rest) write_all(pipe.get(), text);
+  }).detach();
+}
+
+void FrontStreams::pass_on_messages() {
+  std::array<char, 64 * kKiB> chunk;
+  unfinished_message_.append(
+      chunk.data(), std::max<ssize_t>(read(messages_.get(), chunk.data(), chunk.size()), 0));
+  std::string lines;
+  while (const std::size_t length = unfinished_message_.find('\n') + 1) {
+    const std::string line = unfinished_message_.substr(0, length);
+    unfinished_message_.erase(0, length);
+    if (!is_noise_of_srun(line)) lines += line;
+  }
+  if (!lines.empty()) console_.quote(lines);
+}
+
+void FrontStreams::start_input(Line& line) {
+  if (input_) input_->start(line);
+}
+
+void FrontStreams::on_output(KeeperId keeper, bool may_prompt, Line& line, const Message& body) {
+  if (!output_.contains({keeper, STDOUT_FILENO})) {
+    RankStreams& pipes = for_forwarder_.emplace_back(
+        RankStreams{.has_input = may_prompt, .output = Pipe(), .error = Pipe()});
+    output_.try_emplace({keeper, STDOUT_FILENO}, loop_, STDOUT_FILENO,
+                        std::move(pipes.output.writer), line);
+    output_.try_emplace({keeper, STDERR_FILENO}, loop_, STDERR_FILENO,
+                        std::move(pipes.error.writer), line);
+  }
+  output_.at({keeper, stream_of(body)}).on_data(body);
+}
+
+Time FrontStreams::advance() try {
+  while (!for_forwarder_.empty() && console_.adopt(for_forwarder_.front()))
+    for_forwarder_.pop_front();
+  return for_forwarder_.empty() ? kNever : os::now() + std::chrono::milliseconds(10);
+} catch (const std::system_error&) {
+  for_forwarder_.clear();  // the forwarder has died, which fails the job
+  return kNever;
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,47 @@
+// The front's ends of the standard streams that travel over its lines.
+#pragma once
+
+#include <memory>
+
+#include "launch/control/streams.h"
+#include "launch/front/lent_input.h"
+#include "launch/output/console.h"
+
+namespace sluice::launch {
+
+// To the front's forwarder, each machine looks like one rank. So lines stay whole, prompts show and
+// repeated errors are dropped just as on one machine.
+class FrontStreams {
+ public:
+  // `messages` has what srun or ssh themselves print, if there are any.
+  FrontStreams(const RunOptions& options, Console& console, os::EventLoop& loop,
+               os::FileDescriptor messages);
+  // Leaves it to a thread to write what a slow reader has not taken yet.
+  ~FrontStreams();
+
+  // For each attempt, with the line to its machine 0.
+  void start_input(Line& line);
+  bool can_start_input_again() const { return !input_ || input_->can_start_again(); }
+  void on_input_taken(const Message& body) { input_.value().on_taken(body); }
+  void on_input_read(std::size_t bytes) { lender_->on_read(bytes); }
+  int input_error() const { return lender_->error(); }
+
+  void on_output(KeeperId keeper, bool may_prompt, Line& line, const Message& body);
+  // Returns when to call it again.
+  Time advance();
+  bool has_forwarder_all_pipes() const { return for_forwarder_.empty(); }
+
+ private:
+  void pass_on_messages();
+
+  Console& console_;
+  os::EventLoop& loop_;
+  const os::FileDescriptor messages_;
+  std::string unfinished_message_;
+  const std::shared_ptr<InputLender> lender_ = std::make_shared<InputLender>();  // with its thread
+  std::optional<StreamSender> input_;
+  std::map<std::pair<KeeperId, int>, StreamReceiver> output_;
+  std::deque<RankStreams> for_forwarder_;  // while it is busy
+};
+
+}  // namespace sluice::launch

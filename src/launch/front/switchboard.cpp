@@ -1,0 +1,81 @@
+#include "launch/front/switchboard.h"
+
+#include <fmt/format.h>
+
+#include "base/build_id.h"
+#include "launch/net/interfaces.h"
+#include "launch/process/file_limit.h"
+
+namespace sluice::launch {
+
+FrontDoor::FrontDoor(const RunOptions& options)
+    : invitation{.build = std::string(build_id()), .secret = random_text()} {
+  // Unless it was forked, a keeper also has two pipes to the forwarder.
+  constexpr std::size_t kOwnDescriptors = 20;
+  const std::size_t needed =
+      options.keepers() * std::size_t{options.has_local_nodes() ? 1U : 3U} + kOwnDescriptors;
+  if (raise_file_limit() < needed) {
+    throw LaunchError(
+        fmt::format("this job's front needs {} open files; raise ulimit -Hn", needed));
+  }
+  if (options.has_local_nodes()) {
+    invitation.socket_name = "sluice-front/" + random_text();
+    listener = listen_on_name(invitation.socket_name);
+    os::checked(listener.get(), "listening for the keepers");
+    return;
+  }
+  listener = listen_from(every_interface(), options.first_port);
+  invitation.port = port_of(local_address(listener.get()));
+  invitation.network = own_network();
+  invitation.hosts = outward_hosts();
+  try {
+    if (options.interface.empty()) return;
+    invitation.hosts.insert(invitation.hosts.begin(),
+                            host_of(interface_address(options.interface, AF_INET)));
+  } catch (const LaunchError&) {
+    // A login node need not be on the machines' fast network.
+  }
+}
+
+Switchboard::Switchboard(os::EventLoop& loop, FrontDoor door, KeeperId keepers, Handlers handlers)
+    : handlers_(std::move(handlers)),
+      lines_(keepers),
+      latest_caller_(keepers),
+      latest_stamp_(keepers),
+      door_(loop, std::move(door.listener), door.invitation.key(), keepers,
+            {std::bind_front(&Switchboard::on_frame, this),
+             std::bind_front(&Switchboard::on_closed, this)}) {}
+
+void Switchboard::on_frame(Door::Caller caller, const Message& frame) {
+  const bool is_new = !keeper_of_.contains(caller);
+  const KeeperId keeper =
+      is_new ? frame.at(Line::kKeeperKey).get<KeeperId>() : keeper_of_.at(caller);
+  if (keeper < 0 || keeper >= std::ssize(lines_) || caller < latest_caller_[keeper]) {
+    return door_.connection(caller).hang_up();
+  }
+  if (frame.contains(Line::kStampKey)) latest_stamp_[keeper] = frame.at(Line::kStampKey);
+  const auto answer = [&] {
+    return handlers_.on_heard(keeper) ? Message{{Line::kStampKey, latest_stamp_[keeper]}}
+                                      : Message::object();
+  };
+  Line& line = lines_[keeper];
+  if (is_new) {
+    const Door::Caller earlier = std::exchange(latest_caller_[keeper], caller);
+    if (keeper_of_.erase(earlier) > 0) door_.connection(earlier).hang_up();
+    keeper_of_[caller] = keeper;
+    door_.connection(caller).send(answer());
+    line.attach(door_.connection(caller));
+    if (earlier == 0) handlers_.on_first_call(keeper);
+  } else if (frame.value("word", Word::kReady) == Word::kReady) {
+    // For a pulse; and for a keeper that was given up, whose next orders may follow at once.
+    line.send_pulse(answer());
+  }
+  line.on_frame(frame,
+                [&](Word word, const Message& body) { handlers_.on_word(keeper, word, body); });
+}
+
+void Switchboard::on_closed(Door::Caller caller) {
+  if (const auto keeper = keeper_of_.extract(caller)) lines_[keeper.mapped()].detach();
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,41 @@
+// The front's lines to all of a job's keepers.
+#pragma once
+
+#include "launch/control/line.h"
+#include "launch/net/door.h"
+
+namespace sluice::launch {
+
+// Where the keepers call, and what tells them so. Throws LaunchError.
+struct FrontDoor {
+  explicit FrontDoor(const RunOptions& options);
+
+  os::FileDescriptor listener;
+  Invitation invitation;
+};
+
+// A line may be used before its keeper has called. The handlers run from the loop.
+class Switchboard {
+ public:
+  struct Handlers {
+    std::function<void(KeeperId)> on_first_call;
+    std::function<bool(KeeperId)> on_heard;  // returns whether to renew its lease
+    std::function<void(KeeperId, Word, const Message& body)> on_word;
+  };
+  Switchboard(os::EventLoop& loop, FrontDoor door, KeeperId keepers, Handlers handlers);
+
+  Line& line(KeeperId keeper) { return lines_.at(keeper); }
+
+ private:
+  void on_frame(Door::Caller caller, const Message& frame);
+  void on_closed(Door::Caller caller);
+
+  const Handlers handlers_;
+  std::vector<Line> lines_;
+  std::vector<Door::Caller> latest_caller_;
+  std::vector<Duration::rep> latest_stamp_;
+  std::map<Door::Caller, KeeperId> keeper_of_;  // only the latest call of each, while it lasts
+  Door door_;
+};
+
+}  // namespace sluice::launch

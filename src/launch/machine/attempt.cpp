@@ -1,0 +1,128 @@
+#include "launch/machine/attempt.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include "launch/machine/kept_agent.h"
+#include "os/clock.h"
+#include "os/exit_status.h"
+#include "os/resource_limits.h"
+
+namespace sluice::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+// An agent normally hears of another's failure over its links, in that one's own words.
+constexpr Duration kLinksHeadStart = 1s;
+// An agent that is still there this long after the grace is stuck or stopped.
+constexpr Duration kAgentEndLimit = kLinksHeadStart + kFarewellLimit + 1s;
+// Other machines notice a stopped agent too. But there may be none, or none that still runs.
+constexpr Duration kOtherMachinesHeadStart = 5s;
+
+}  // namespace
+
+Attempt::Attempt(const RunOptions& options, AgentSetup setup, Console& console,
+                 RankSessions& sessions, os::EventLoop& loop, Listener to_front)
+    : options_(options), machine_(setup.self), sessions_(sessions), to_front_(std::move(to_front)) {
+  int ends[2];
+  os::checked(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends),
+              "making a socket");
+  os::FileDescriptor ours(ends[0]);
+  os::FileDescriptor agents(ends[1]);
+  agent_ = os::make_process();
+  if (agent_ == 0)
+    become_kept_agent(options, std::move(setup), console, sessions, std::move(agents));
+  const auto on_closed = [this](const auto&) {
+    to_agent_.detach();
+    connection_.reset();
+  };
+  connection_.emplace(
+      loop, std::move(ours), SecureConnection::Role::kAnswerer, kLocalKey,
+      SecureConnection::Handlers{[this](const Message& frame) { on_frame(frame); }, on_closed});
+}
+
+void Attempt::on_frame(const Message& frame) {
+  if (!std::exchange(has_agent_spoken_, true)) to_agent_.attach(*connection_);
+  to_agent_.on_frame(frame, [this](Word word, const Message& body) {
+    if (word == Word::kFailure && has_failed()) return;
+    if (word == Word::kFailure) note_failure(body.get<JobFailure>());
+    if (word == Word::kEnded) {
+      has_agent_ended_ = true;
+      outcome_.merge(body.get<Outcome>());
+    } else {
+      to_front_(word, body);
+    }
+  });
+  to_agent_.send_pulse({});
+}
+
+void Attempt::note_failure(const JobFailure& failure) {
+  outcome_.merge(Outcome::of(failure));
+  kill_within(options_.grace + kAgentEndLimit);
+}
+
+void Attempt::hear_of(const JobFailure& failure) {
+  if (has_failed()) return;
+  note_failure(failure);
+  for_agent_ = failure;
+  tell_agent_at_ =
+      failure.declared_by == kDeclaredByLauncher ? Time{} : os::now() + kLinksHeadStart;
+}
+
+void Attempt::declare(const JobFailure& failure) {
+  if (!has_failed()) to_front_(Word::kFailure, failure);
+  hear_of(failure);
+}
+
+void Attempt::blame_agent(const std::string& what) {
+  declare(launchers_failure(
+      fmt::format("the agent of machine {} {}; seen by its keeper at {:.1f} s into the job",
+                  machine_, what, in_seconds(os::now() - began_)),
+      Blame::on_machine(machine_)));
+}
+
+void Attempt::pass_on(int signal) {
+  if (signal != SIGUSR1 && signal != SIGUSR2) descendants_.stop_sparing_core_dumps();
+  if (!agents_status_) kill(agent_, signal == SIGTERM ? relayed_sigterm() : signal);
+}
+
+void Attempt::kill_within(Duration time) { kill_at_ = std::min(kill_at_, os::now() + time); }
+
+void Attempt::on_child_exited(const EndedChild& child) {
+  sessions_.forget_if_empty(child.group);
+  if (child.pid == agent_ && !agents_status_) agents_status_ = child.wait_status;
+}
+
+void Attempt::on_child_stopped_or_continued(pid_t child, bool is_stopped) {
+  if (child != agent_) return;
+  stopped_until_ =
+      is_stopped ? os::now() + options_.job.silence_limit.with_slack() + kOtherMachinesHeadStart
+                 : kNever;
+}
+
+Time Attempt::deadline() const {
+  return std::min({tell_agent_at_, stopped_until_, is_killing_ ? kNever : kill_at_});
+}
+
+std::optional<Outcome> Attempt::advance(Time now) {
+  // One that has exited may have left its last words in the socket.
+  const bool is_agent_gone = agents_status_ && (!connection_ || WIFSIGNALED(*agents_status_));
+  if (is_agent_gone && !has_agent_ended_) blame_agent(os::describe_exit(*agents_status_));
+  if (now >= stopped_until_) {
+    stopped_until_ = kNever;
+    if (!has_failed() && !agents_status_) kill(agent_, SIGKILL);
+    blame_agent("has been stopped for more than " + options_.job.silence_limit.text());
+  }
+  if (now >= tell_agent_at_) {
+    tell_agent_at_ = kNever;
+    to_agent_.send(Word::kFailure, *for_agent_);
+  }
+  // A dead agent's ranks have become our children, and get their grace like any others.
+  is_killing_ |= now >= kill_at_ || (is_agent_gone && has_agent_ended_);
+  if (is_killing_) descendants_.kill_first_generation();
+  if (!is_agent_gone || descendants_.any_left()) return std::nullopt;
+  return outcome_;
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,65 @@
+// One run of the program on one machine, as its keeper sees it.
+#pragma once
+
+#include "agent/agent.h"
+#include "launch/control/line.h"
+#include "launch/output/console.h"
+#include "launch/process/descendants.h"
+#include "launch/process/rank_sessions.h"
+#include "launch/process/signals.h"
+#include "os/clock.h"
+
+namespace sluice::launch {
+
+// Making one forks the agent, which normally starts and ends the ranks by itself. This passes its
+// words on to the front, and ends the ranks if the agent is killed, stopped or late.
+//
+// Call advance() after each turn of the loop, which must not sleep beyond deadline().
+class Attempt {
+ public:
+  // It hears of one failure at most.
+  using Listener = std::function<void(Word, const Message& body)>;
+  Attempt(const RunOptions& options, AgentSetup setup, Console& console, RankSessions& sessions,
+          os::EventLoop& loop, Listener to_front);
+
+  // For a failure that the front has told of, and for one that the keeper has found.
+  void hear_of(const JobFailure& failure);
+  void declare(const JobFailure& failure);
+  void pass_on(int signal);
+  void kill_within(Duration time);
+  void on_child_exited(const EndedChild& child);
+  void on_child_stopped_or_continued(pid_t child, bool is_stopped);
+
+  // Has a value once no process of the attempt is left. `now` is from before the last look at
+  // the children, since we may have been paused ourselves while the agent was continued.
+  std::optional<Outcome> advance(Time now);
+  Time deadline() const;
+  bool has_agent_ended() const { return has_agent_ended_; }
+  bool has_failed() const { return outcome_.kind == Outcome::Kind::kFailed; }
+
+ private:
+  void on_frame(const Message& frame);
+  void note_failure(const JobFailure& failure);
+  void blame_agent(const std::string& what);
+
+  const RunOptions& options_;
+  const NodeId machine_;
+  const Time began_ = os::now();
+  RankSessions& sessions_;
+  const Listener to_front_;
+  Descendants descendants_;
+  pid_t agent_ = 0;
+  std::optional<int> agents_status_;
+  std::optional<SecureConnection> connection_;
+  Line to_agent_;
+  bool has_agent_spoken_ = false;
+  bool has_agent_ended_ = false;  // in good order
+  Outcome outcome_;
+  std::optional<JobFailure> for_agent_;
+  Time tell_agent_at_ = kNever;
+  Time stopped_until_ = kNever;  // so long, that is only delay
+  Time kill_at_ = kNever;
+  bool is_killing_ = false;
+};
+
+}  // namespace sluice::launch

@@ -1,0 +1,308 @@
+#include "launch/machine/keeper.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+#include <sstream>
+
+#include "base/build_id.h"
+#include "launch/ending.h"
+#include "launch/machine/attempt.h"
+#include "launch/machine/relayed_streams.h"
+#include "launch/machine/uplink.h"
+#include "launch/net/interfaces.h"
+#include "launch/net/sockets.h"
+#include "launch/report/report_file.h"
+#include "launch/status/watchers.h"
+#include "os/host_name.h"
+
+namespace sluice::launch {
+namespace {
+
+class Keeper {
+ public:
+  // Without a console and sessions it makes its own, and sends the ranks' output over its line.
+  Keeper(const Invitation& invitation, Console* console, RankSessions* sessions)
+      : is_remote_(console == nullptr),
+        console_(console),
+        sessions_(sessions),
+        uplink_(invitation, loop_, std::bind_front(&Keeper::on_word, this)),
+        signals_(loop_, {[this](int signal) {
+                           if (signal == SIGTERM) line().send(Word::kTerminated);
+                           pass_on(signal);
+                         },
+                         std::bind_front(&Keeper::on_child_exited, this),
+                         [this](pid_t child, bool is_stopped) {
+                           if (attempt_) attempt_->on_child_stopped_or_continued(child, is_stopped);
+                         }}) {
+    prctl(PR_SET_NAME, "sluice-keeper");
+  }
+
+  [[noreturn]] void run() {
+    while (attempt_ || !uplink_.is_abandoned()) {
+      loop_.run_once(std::min({uplink_.deadline(), attempt_ ? attempt_->deadline() : kNever,
+                               input_ ? input_->report() : kNever}));
+      const Time now = os::now();
+      signals_.poll();
+      watch_front();
+      uplink_.advance();
+      if (attempt_) advance_attempt(now);
+      if (outcome_ && has_sent_all_output()) tell_of_end();
+    }
+    // After a restart elsewhere, ours would replace the true one.
+    if (!is_dismissed_ && (options_.restarts == 0 || os::now() < lease_end()))
+      write_report_for_lost_front();
+    if (is_remote_ && sessions_) sessions_->dismiss_sweeper();
+    _exit(0);
+  }
+
+ private:
+  Line& line() { return uplink_.line(); }
+
+  void on_word(Word word, const Message& body) {
+    if (word == Word::kFailure) speaks_for_a_dead_front_ = false;  // the user has had a cause
+    switch (word) {
+      case Word::kJob:
+        return take_job(unpack_options(body));
+      case Word::kBegin:
+        return begin(body.get<Orders>());
+      case Word::kTaken:
+        return output_.at(stream_of(body) - STDOUT_FILENO)->on_taken(body);
+      case Word::kDismiss:
+        is_dismissed_ = true;
+        return watchers_->tell_end(body.get<int>());
+      default:
+        if (attempt_) on_word_for_attempt(word, body);
+    }
+  }
+
+  void on_word_for_attempt(Word word, const Message& body) {
+    if (word == Word::kFailure) attempt_->hear_of(body.get<JobFailure>());
+    if (word == Word::kSignal) pass_on(body.get<int>());
+    if (word == Word::kKill) attempt_->kill_within({});
+    if (word == Word::kData) input_.value().on_data(body);
+  }
+
+  void pass_on(int signal) {
+    is_terminating_ |= signal == SIGTERM;
+    if (attempt_) attempt_->pass_on(signal);
+  }
+
+  void write_report_for_lost_front() const try {
+    if (final_report_.empty() || is_stream(options_.report_path)) return;
+    write_report(std::filesystem::path(options_.directory) / options_.report_path, final_report_);
+  } catch (const LaunchError&) {
+    // The path may be meant for the front's host, and nobody is left to tell.
+  }
+
+  void take_job(RunOptions options) {
+    options_ = std::move(options);
+    watchers_.emplace(options_.job_id, loop_);
+    if (is_remote_) {
+      sessions_ = &own_sessions_.emplace(options_.job.shape.ranks, options_.grace);
+      for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+        output_.at(stream - STDOUT_FILENO).emplace(loop_, stream, divert(stream)).start(line());
+      }
+    }
+    offer_machine();
+  }
+
+  // Each attempt gets a new port for its links, which closes with its agent.
+  void offer_machine() try {
+    os::SocketAddress address = uplink_.own_address();
+    if (is_remote_ && !options_.interface.empty())
+      address = interface_address(options_.interface, address.any.sa_family);
+    if (options_.job.shape.nodes > 1) {
+      // On the front's own host we cannot tell at which address the others know that host.
+      const bool is_unsure = is_remote_ && options_.interface.empty() && is_loopback(address);
+      listener_ = listen_from(is_unsure ? every_interface() : address, options_.first_port);
+      address = with_port(address, port_of(local_address(listener_.get())));
+    }
+    line().send(
+        Word::kReady,
+        Whereabouts{
+            os::host_name(), boot_id(), {reinterpret_cast<const char*>(&address), sizeof address}});
+  } catch (const std::runtime_error& error) {
+    line().send(Word::kUnfit, error.what());
+  }
+
+  AgentSetup setup_for(const Orders& orders) {
+    AgentSetup setup{.job = options_.job,
+                     .self = orders.machine,
+                     .key = derive_key(Key{}, {"job key", orders.seed}),
+                     .listener = std::move(listener_),
+                     .addresses = std::vector<os::SocketAddress>(options_.job.shape.nodes),
+                     .nodes_on_host = orders.nodes_on_host,
+                     .grace = options_.restarts > 0
+                                  ? std::min(options_.grace, kLongestGraceWithoutKeeper)
+                                  : options_.grace,
+                     .is_supervised = true,
+                     .start_timeout = options_.start_timeout()};
+    orders.link_addresses.copy(reinterpret_cast<char*>(setup.addresses.data()),
+                               std::span(setup.addresses).size_bytes());
+    for (os::SocketAddress& address : setup.addresses) {
+      if (is_loopback(address)) address = with_port(uplink_.fronts_address(), port_of(address));
+    }
+    std::istringstream names(orders.host_names);
+    for (std::string name; std::getline(names, name);) setup.host_names.push_back(name);
+    return setup;
+  }
+
+  void begin(const Orders& orders) try {
+    machine_ = orders.machine;
+    final_report_.clear();
+    speaks_for_a_dead_front_ = machine_ == 0 && !is_remote_;
+    // These orders may have been held up for so long that another attempt has begun since.
+    if (os::now() >= lease_end()) {
+      outcome_ = Outcome::of(end_of_lease());
+      return;
+    }
+    options_.attempt = orders.attempt;
+    options_.elapsed = Duration(orders.elapsed_ns);
+    if (machine_ == 0 && options_.relays_input()) input_.emplace(loop_, line());
+    if (is_remote_) {
+      sessions_->kill_all_at(lease_end());
+      console_ = &own_console_.emplace();
+      is_forwarding_ = true;
+    }
+    attempt_.emplace(options_, setup_for(orders), *console_, *sessions_, loop_,
+                     std::bind_front(&Keeper::pass_to_front, this));
+    if (is_remote_) console_->close_intake();
+  } catch (const std::runtime_error& error) {
+    if (is_forwarding_) console_->close_intake();
+    outcome_ = Outcome::of(launchers_failure(
+        fmt::format("machine {} ({}): {}", machine_, os::host_name(), error.what())));
+  }
+
+  // Reports on the way must not pile up while the front is away.
+  void pass_to_front(Word word, const Message& body) {
+    constexpr std::size_t kLongestBacklog = 8;
+    if (word == Word::kReport && attempt_->has_agent_ended()) body.get_to(final_report_);
+    if (word == Word::kReport && !attempt_->has_agent_ended() &&
+        line().unconfirmed() > kLongestBacklog)
+      return;
+    line().send(word, body);
+  }
+
+  Time lease_end() const {
+    return options_.restarts > 0 ? uplink_.lease().end(options_.job.silence_limit) : kNever;
+  }
+
+  JobFailure end_of_lease() const {
+    return launchers_failure(fmt::format("machine {} ({}) has lost touch with the job's front",
+                                         machine_, os::host_name()),
+                             Blame::on_machine(machine_));
+  }
+
+  // If only the front's host is lost, the job's results may still reach its files.
+  // And Slurm kills the front along with its batch script, while the ranks write their checkpoint.
+  void watch_front() {
+    if (uplink_.is_abandoned()) return;
+    const bool has_died = uplink_.has_front_died();
+    if (!is_dismissed_ && !has_died &&
+        uplink_.silence() < longest_separation(options_.job.silence_limit))
+      return;
+    if (attempt_ && is_dismissed_) {
+      attempt_->kill_within({});
+    } else if (has_died && !is_dismissed_ && !is_terminating_) {
+      const JobFailure failure = launchers_failure("the launcher died");
+      if (attempt_) attempt_->declare(failure);
+      if (speaks_for_a_dead_front_)
+        console_->print(STDERR_FILENO, "sluice: " + os::fatal_line(failure.cause) + "\n");
+    }
+    uplink_.abandon();
+    for (std::optional<StreamSender>& stream : output_) {
+      if (stream) stream->discard_the_rest();
+    }
+  }
+
+  void on_child_exited(const EndedChild& child) {
+    if (is_forwarding_ && child.pid == console_->forwarder()) {
+      is_forwarding_ = false;
+      if (console_->has_forwarded_all()) return;
+      const JobFailure failure = launchers_failure(
+          fmt::format("{} on {}", forwarder_death_cause(child.wait_status), os::host_name()));
+      attempt_ ? attempt_->declare(failure) : outcome_->merge(Outcome::of(failure));
+    } else if (attempt_) {
+      attempt_->on_child_exited(child);
+    }
+  }
+
+  void advance_attempt(Time now) {
+    // The sweeper keeps to the lease even if we are stopped or killed.
+    if (is_remote_) sessions_->kill_all_at(lease_end());
+    if (now >= lease_end()) {
+      attempt_->declare(end_of_lease());
+      attempt_->kill_within({});
+    }
+    outcome_ = attempt_->advance(now);
+    if (!outcome_) return;
+    attempt_.reset();
+    hurry_output(true);
+  }
+
+  void hurry_output(bool is_hurried) {
+    for (std::optional<StreamSender>& stream : output_) {
+      if (stream) stream->ignore_window(is_hurried);
+    }
+  }
+
+  bool has_sent_all_output() const {
+    return !is_remote_ || (!is_forwarding_ && output_[0]->is_drained() && output_[1]->is_drained());
+  }
+
+  void tell_of_end() {
+    hurry_output(false);
+    if (input_) input_->report();
+    input_.reset();
+    line().send(Word::kEnded, *std::exchange(outcome_, std::nullopt));
+    if (options_.restarts > 0) offer_machine();
+  }
+
+  const bool is_remote_;
+  Console* console_;
+  RankSessions* sessions_;
+  std::optional<Console> own_console_;
+  std::optional<RankSessions> own_sessions_;
+  os::EventLoop loop_;
+  Uplink uplink_;
+  SignalWatch signals_;
+  RunOptions options_;
+  std::optional<WatchersDoor> watchers_;
+  std::array<std::optional<StreamSender>, 2> output_;
+  os::FileDescriptor listener_;
+  bool is_terminating_ = false;
+  std::string final_report_;  // of machine 0
+  bool is_dismissed_ = false;
+
+  // Of the latest attempt.
+  NodeId machine_ = 0;
+  bool speaks_for_a_dead_front_ = false;
+  std::optional<BorrowedInput> input_;
+  std::optional<Attempt> attempt_;
+  bool is_forwarding_ = false;
+  std::optional<Outcome> outcome_;  // until the front is told, after the last of the output
+};
+
+}  // namespace
+
+void become_local_keeper(const Invitation& invitation, Console& console,
+                         RankSessions& sessions) try {
+  Keeper(invitation, &console, &sessions).run();
+} catch (const std::exception& error) {
+  console.print(STDERR_FILENO, fmt::format("sluice: {}\n", error.what()));
+  _exit(kExitFailure);  // the stack above is the front's
+}
+
+void become_remote_keeper(const Invitation& invitation) {
+  if (invitation.build != build_id()) {
+    throw LaunchError(
+        fmt::format("{} has build {} of Sluice, and not {}; install the same on every machine",
+                    os::host_name(), build_id(), invitation.build));
+  }
+  hold_signals();
+  Keeper(invitation, nullptr, nullptr).run();
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,129 @@
+#include "launch/machine/kept_agent.h"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+
+#include <filesystem>
+
+#include "os/host_name.h"
+
+namespace sluice::launch {
+namespace {
+
+// A connection of the keeper's must close when the keeper dies. What the user has given to
+// `sluice run` stays open for the ranks.
+void close_keepers_descriptors(std::initializer_list<int> kept) {
+  std::vector<int> open;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    open.push_back(std::stoi(entry.path().filename()));
+  }
+  for (const int fd : open) {
+    if (fcntl(fd, F_GETFD) == FD_CLOEXEC && std::ranges::count(kept, fd) == 0) close(fd);
+  }
+}
+
+// Not in the keeper, which must not wait for a file server.
+void take_on_fronts_surroundings(const RunOptions& options) {
+  for (const std::string& entry : options.inherited) {
+    const std::size_t equals = entry.find('=');
+    setenv(entry.substr(0, equals).c_str(), entry.c_str() + equals + 1, 1);
+  }
+  if (!options.directory.empty() && chdir(options.directory.c_str()) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot enter " + options.directory);
+  }
+}
+
+class KeptAgent {
+ public:
+  KeptAgent(NodeId self, os::FileDescriptor to_keeper)
+      : self_(self),
+        connection_(loop_, std::move(to_keeper), SecureConnection::Role::kCaller, kLocalKey,
+                    {[this](const Message& frame) { on_frame(frame); },
+                     [this](const auto&) { on_closed(); }}) {
+    line_.attach(connection_);
+    line_.send_pulse({});  // the keeper may speak only after us
+  }
+
+  void run(const Launch& launch, AgentSetup setup) {
+    launch.console.speak_through(
+        [this](const std::string& lines) { line_.send(Word::kLines, lines); });
+    grace_without_keeper_ = setup.grace;
+    NodeSupervisor& supervisor = supervisor_.emplace(
+        launch, std::move(setup), loop_,
+        [this](const JobFailure& failure) { line_.send(Word::kFailure, failure); });
+    const bool has_report = self_ == 0 && !launch.options.report_path.empty();
+    // In case this machine is lost.
+    if (has_report && supervisor.status_service()) {
+      supervisor.status_service()->pass_figures_to([this](const Report& report) {
+        if (line_.unconfirmed() == 0) line_.send(Word::kReport, report_json(report));
+      });
+    }
+    const Outcome outcome = supervisor.run();
+    if (supervisor.were_ranks_interrupted()) line_.send(Word::kInterrupted);
+    line_.send(Word::kEnded, outcome);
+    if (has_report) line_.send(Word::kReport, report_json(supervisor.report(outcome)));
+  }
+
+  void fail(const std::exception& error) {
+    const std::string cause =
+        fmt::format("machine {} ({}): {}", self_, os::host_name(), error.what());
+    line_.send(Word::kFailure, launchers_failure(cause, {}, exit_code_for(error)));
+  }
+
+  void finish() {
+    supervisor_.reset();
+    while (is_open_ && !connection_.was_greeted()) loop_.run_once(kNever);
+    connection_.hang_up();
+    while (is_open_) loop_.run_once(kNever);
+  }
+
+ private:
+  void on_frame(const Message& frame) {
+    line_.on_frame(frame, [this](Word /*always a failure*/, const Message& body) {
+      const auto failure = body.get<JobFailure>();
+      // The agent adds when it has seen that.
+      const std::string what = failure.cause.substr(0, failure.cause.find("; seen by "));
+      if (supervisor_) supervisor_->fail(what, failure.exit_code, failure.blame);
+    });
+  }
+
+  void on_closed() {
+    is_open_ = false;
+    if (!supervisor_) return;
+    supervisor_->kill_ranks_within(grace_without_keeper_);
+    supervisor_->fail(fmt::format("the keeper of machine {} has died", self_), kExitFailure,
+                      Blame::on_machine(self_));
+  }
+
+  const NodeId self_;
+  os::EventLoop loop_;
+  SecureConnection connection_;
+  Line line_;
+  Duration grace_without_keeper_{};
+  bool is_open_ = true;
+  std::optional<NodeSupervisor> supervisor_;
+};
+
+}  // namespace
+
+void become_kept_agent(const RunOptions& options, AgentSetup setup, Console& console,
+                       RankSessions& sessions, os::FileDescriptor to_keeper) try {
+  prctl(PR_SET_NAME, "sluice-agent");
+  close_keepers_descriptors(
+      {to_keeper.get(), setup.listener.get(), console.intake(), sessions.lifeline()});
+  std::vector<Program> programs;
+  KeptAgent agent(setup.self, std::move(to_keeper));
+  try {
+    take_on_fronts_surroundings(options);
+    programs = find_programs(options);
+    agent.run({options, programs, console, sessions}, std::move(setup));
+  } catch (const std::exception& error) {
+    agent.fail(error);
+  }
+  agent.finish();
+  _exit(0);
+} catch (const std::exception&) {
+  _exit(kExitFailure);  // the stack above is the keeper's
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,55 @@
+// A keeper's line to its front. It calls again whenever the connection breaks or falls silent.
+#pragma once
+
+#include "launch/control/line.h"
+#include "os/clock.h"
+
+namespace sluice::launch {
+
+// Call advance() after each turn of the loop, which must not sleep beyond deadline().
+class Uplink {
+ public:
+  using Handler = std::function<void(Word, const Message& body)>;
+  Uplink(const Invitation& invitation, os::EventLoop& loop, Handler on_word);
+
+  // Throws LaunchError if the front has never answered, and will not.
+  void advance();
+  Time deadline() const { return is_abandoned_ ? kNever : std::min(next_pulse_, next_call_); }
+  void abandon();
+
+  Line& line() { return line_; }
+  const Lease& lease() const { return lease_; }
+  bool is_abandoned() const { return is_abandoned_; }
+  Duration silence() const { return os::now() - heard_at_; }
+  bool has_front_died() const;
+  // The two ends of the first connection that the front has answered.
+  const os::SocketAddress& own_address() const { return own_address_; }
+  const os::SocketAddress& fronts_address() const { return addresses_.front(); }
+
+ private:
+  void call(Time now);
+  void hang_up();
+  void on_frame(const Message& frame);
+  void on_call_failed(int error, const std::string& reason);
+  Message pulse() const;
+
+  const Invitation invitation_;
+  os::EventLoop& loop_;
+  const Handler on_word_;
+  const bool is_local_ = !invitation_.socket_name.empty();
+  std::vector<os::SocketAddress> addresses_;  // the one being called comes first
+  os::SocketAddress own_address_;
+  std::optional<SecureConnection> connection_;
+  Line line_;
+  Lease lease_;
+  bool was_answered_ = false;
+  bool is_abandoned_ = false;
+  std::size_t calls_in_vain_ = 0;
+  std::string trouble_ = "no answer";
+  Time heard_at_ = os::now();
+  Time refused_since_ = kNever;
+  Time next_pulse_{};
+  Time next_call_{};
+};
+
+}  // namespace sluice::launch

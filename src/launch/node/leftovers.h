@@ -1,0 +1,38 @@
+// What the ranks leave behind, such as the filter in `./program > >(gzip > out.gz)`, or an upload
+// that a wrapper has started in the background.
+//
+// No shell waits for such a process, and nothing tells work that matters from a forgotten monitor.
+// So a rank is its whole tree of processes: all of it is waited for, and all of it must end well.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+
+#include "launch/output/console.h"
+#include "launch/process/descendants.h"
+#include "launch/process/signals.h"
+#include "protocol/job/outcome.h"
+
+namespace sluice::launch {
+
+class Leftovers {
+ public:
+  // For each child that we have adopted, whenever it ends.
+  void on_exited(const EndedChild& orphan);
+
+  // Call it when the ranks have exited. Collects our children until none is left, the deadline has
+  // come or we are interrupted. Returns the interrupt, or 0.
+  int wait(const Descendants& descendants, Console& console, Time deadline);
+
+  // Why the job is no success, given the signals that it has had. What still runs counts as killed.
+  std::optional<Outcome> failure(const Descendants& descendants,
+                                 const std::set<int>& jobs_signals) const;
+
+ private:
+  std::optional<EndedChild> failed_;
+  std::optional<EndedChild> terminated_;  // which is how a wrapper stops its helpers
+  bool has_told_of_wait_ = false;
+};
+
+}  // namespace sluice::launch

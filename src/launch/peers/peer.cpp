@@ -1,0 +1,198 @@
+#include "launch/peers/peer.h"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "launch/join/join_host.h"
+#include "launch/report/report_file.h"
+#include "os/exit_status.h"
+
+namespace sluice::launch {
+
+Peer::Peer(const RunOptions& options, Console& console, RankSessions& sessions)
+    : options_(options),
+      console_(console),
+      sessions_(sessions),
+      regrouping_({options.join->self, options.job.shape.nodes, options.spares, options.restarts,
+                   options.job.silence_limit, options.grace, options.start_timeout()},
+                  *this, os::now()),
+      network_(options_, input_.bytes(), regrouping_, loop_,
+               std::bind_front(&Peer::on_status_request, this)),
+      watchers_(options.job_id, loop_) {
+  const auto on_stop = [this](pid_t child, bool is_stopped) {
+    if (attempt_) attempt_->on_child_stopped_or_continued(child, is_stopped);
+  };
+  const auto on_user_signal = [this](int signal) {
+    if (attempt_) return attempt_->pass_on(signal);
+    if (!regrouping_.standing().sees_it_run) signals_for_next_attempt_.insert(signal);
+  };
+  signals_.emplace(loop_, SignalWatch::Handlers{std::bind_front(&Peer::on_interrupt, this),
+                                                std::bind_front(&Peer::on_child_exited, this),
+                                                on_stop, on_user_signal});
+}
+
+Ending Peer::run() {
+  for (turn(); attempt_ || !(own_end_ || regrouping_.is_over(os::now())); turn()) {
+    loop_.run_once(
+        std::min(os::now() + kHeartbeatInterval, attempt_ ? attempt_->deadline() : kNever));
+  }
+  signals_.reset();
+  return conclude();
+}
+
+void Peer::turn() {
+  const Time now = os::now();
+  signals_->poll();
+  if (attempt_) advance_attempt(now);
+  if (!own_end_) regrouping_.advance(os::now());
+  // The sweeper ends the ranks in time even if we are stopped or killed.
+  sessions_.kill_all_at(now + lease_term(options_.job.silence_limit));
+  network_.advance();
+  if (!attempt_ && !own_end_ && regrouping_.has_waited_in_vain(now)) give_up();
+}
+
+void Peer::begin_attempt(NodeId machine) {
+  const Plan& plan = regrouping_.plan();
+  machine_ = machine;
+  seed_ = plan.seed;
+  attempt_began_ = std::filesystem::file_time_type::clock::now();
+  agents_report_.clear();
+  if (plan.attempt == 0) began_ = os::now();
+  options_.attempt = plan.attempt;
+  options_.elapsed = os::now() - began_;
+  if (machine == 0) input_.rewind();
+  sessions_.kill_all_at(kNever);
+  attempt_.emplace(options_, network_.take_place(machine), console_, sessions_, loop_,
+                   std::bind_front(&Peer::on_word, this));
+  // These start threads, which must not hold a lock while the agent is forked.
+  if (plan.attempt > 0) {
+    console_.say(fmt::format("restart {} of at most {}, with this host as machine {}", plan.attempt,
+                             options_.restarts, machine));
+  }
+  final_report_.emplace(options_, machine);
+  if (machine == 0 && input_.bytes() != Card::read(plan.cards[0]).input_bytes) {
+    fail_for_good(launchers_failure(
+        "the spare that was to be machine 0 has another input; give every machine the same file"));
+  }
+  for (const int signal : std::exchange(signals_for_next_attempt_, {})) attempt_->pass_on(signal);
+}
+
+void Peer::advance_attempt(Time now) {
+  if (machine_ == 0 && input_.has_piped_bytes()) {
+    fail_for_good(launchers_failure(
+        "with --join and --restarts, rank 0 could not read a pipe again; give it a file"));
+  }
+  const std::optional<Outcome> outcome = attempt_->advance(now);
+  if (!outcome) return;
+  attempt_.reset();
+  outcome_ = *outcome;
+  regrouping_.on_ended(outcome_, now);
+  if (regrouping_.standing().news != Standing::News::kJobsEnd) network_.open_link_port();
+}
+
+void Peer::on_word(Word word, const Message& body) {
+  if (word == Word::kLines) console_.quote(body.get<std::string>());
+  if (word == Word::kReport) body.get_to(agents_report_);
+  if (word != Word::kFailure) return;
+  const auto failure = body.get<JobFailure>();
+  console_.say_job_failed(failure.cause);
+  regrouping_.on_failure(failure, os::now());
+}
+
+void Peer::on_interrupt(int signal) {
+  const bool is_first = interrupted_by_ == 0;
+  if (is_first) interrupted_by_ = signal;
+  regrouping_.forbid_restarts();
+  if (attempt_ && is_first) attempt_->pass_on(signal);
+  if (attempt_ && is_first && signal == SIGTERM) return;
+  fail_for_good(launchers_failure(interruption_cause(interrupted_by_), {},
+                                  os::exit_code_for_signal(interrupted_by_)));
+  if (attempt_) attempt_->kill_within(is_first ? kInterruptGrace + kFarewellLimit : Duration{});
+}
+
+void Peer::on_child_exited(const EndedChild& child) {
+  if (child.pid == console_.forwarder())
+    return fail_for_good(launchers_failure(forwarder_death_cause(child.wait_status)));
+  if (attempt_) attempt_->on_child_exited(child);
+}
+
+// A machine that has no ranks just leaves, and the others may do without it.
+void Peer::fail_for_good(const JobFailure& failure) {
+  regrouping_.forbid_restarts();
+  if (attempt_) return attempt_->declare(failure);
+  if (own_end_ || regrouping_.standing().news == Standing::News::kJobsEnd) return;
+  console_.say_job_failed(failure.cause);
+  own_end_ = Outcome::of(failure);
+}
+
+// `sluice status --join` calls at our port, and only the agent knows the answer.
+void Peer::on_status_request(Door& door, Door::Caller caller, const Message& request) {
+  if (request.at(kStatusKey) == StatusDetail::kEnd) return watchers_.add(door, caller);
+  const auto answer = [&door, caller](const Message& message) {
+    if (!door.is_inside(caller)) return;
+    door.connection(caller).send(message);
+    door.connection(caller).hang_up();
+  };
+  os::FileDescriptor agent = call_for_status(options_.job_id, machine_);
+  if (!agent) return answer({{kRefusalKey, "that machine runs no attempt of the job just now"}});
+  const auto question = questions_to_agent_.emplace(questions_to_agent_.end());
+  const auto forget = [this, question](const auto&) { questions_to_agent_.erase(question); };
+  question
+      ->emplace(loop_, std::move(agent), SecureConnection::Role::kCaller, kLocalKey,
+                SecureConnection::Handlers{answer, forget})
+      .send(request);
+}
+
+void Peer::give_up() {
+  const Standing& standing = regrouping_.standing();
+  if (standing.attempt < 0) {
+    const std::vector<NodeId> missing = regrouping_.missing_machines(os::now());
+    const std::string what = options_.join->self != 0 ? "machine 0 did not start the job"
+                                                      : "it lacks " + name_machines(missing);
+    throw LaunchError(
+        fmt::format("the join timed out: {}{}", what,
+                    network_.trouble().empty() ? "" : " (" + network_.trouble() + ")"));
+  }
+  const std::string line =
+      "cannot restart the job: too few machines are in reach, and no spare is left";
+  console_.say(line);
+  own_end_ = standing.news == Standing::News::kNone ? Outcome::of(launchers_failure(line))
+                                                    : standing.outcome;
+  own_end_->exit_code = kExitLostMachine;
+}
+
+Ending Peer::conclude() {
+  const Plan& plan = regrouping_.plan();
+  const bool was_in_last_attempt = plan.attempt >= 0 && seed_ == plan.seed;
+  Outcome outcome =
+      own_end_.value_or(was_in_last_attempt ? outcome_ : regrouping_.standing().outcome);
+  outcome.exit_code = exit_code_after(interrupted_by_, outcome);
+  if (outcome.kind == Outcome::Kind::kSpoilt) console_.say(outcome.cause);
+  if (outcome.kind == Outcome::Kind::kFailed && !was_in_last_attempt && !own_end_)
+    console_.say_job_failed(outcome.cause);
+  if (outcome.blame.is_a_loss() && plan.attempt == options_.restarts) {
+    console_.say(fmt::format("the job has used up its --restarts {}", options_.restarts));
+  }
+  Report report = report_on(options_, outcome, os::now() - began_);
+  Ending ending{report.exit_code, interrupted_by_ != 0 && outcome.kind == Outcome::Kind::kFailed};
+  // If we were cut off, the others may have finished the job on a file system that we share.
+  std::error_code missing;
+  ending.is_report_anothers =
+      !was_in_last_attempt ||
+      (own_end_ && !is_stream(options_.report_path) &&
+       std::filesystem::last_write_time(options_.report_path, missing) > attempt_began_);
+  if (ending.is_report_anothers) return ending;
+  report.attempts = plan.attempt + 1;
+  for (const KeeperId keeper : plan.roster)
+    report.host_names.push_back(Card::read(plan.cards[keeper]).host_name);
+  for (const Loss& loss : plan.losses) {
+    report.lost_machines.push_back(
+        {loss.attempt, loss.machine, Card::read(plan.cards[loss.keeper]).host_name});
+  }
+  if (!agents_report_.empty()) report.from_machine_zero = Json::parse(agents_report_);
+  final_report_->write_at_the_end(report, ending, console_);
+  return ending;
+}
+
+}  // namespace sluice::launch

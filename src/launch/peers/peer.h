@@ -1,0 +1,64 @@
+// `sluice run --join --restarts`: each machine is its own front and its own keeper. What the
+// machines decide together is in protocol/job/regrouping.h.
+#pragma once
+
+#include <list>
+
+#include "launch/ending.h"
+#include "launch/machine/attempt.h"
+#include "launch/peers/peer_network.h"
+#include "launch/peers/repeated_input.h"
+#include "launch/status/watchers.h"
+
+namespace sluice::launch {
+
+// Call run() once, and keep the object until the process exits.
+class Peer : private Regrouping::Port {
+ public:
+  Peer(const RunOptions& options, Console& console, RankSessions& sessions);
+
+  Ending run();
+  void tell_watchers(int exit_code) { watchers_.tell_end(exit_code); }
+
+ private:
+  void turn();
+  void advance_attempt(Time now);
+  void on_word(Word word, const Message& body);
+  void on_interrupt(int signal);
+  void on_child_exited(const EndedChild& child);
+  void fail_for_good(const JobFailure& failure);
+  void on_status_request(Door& door, Door::Caller caller, const Message& request);
+  void give_up();
+  Ending conclude();
+
+  void begin_attempt(NodeId machine) override;
+  void fail_attempt(const JobFailure& failure) override { attempt_->declare(failure); }
+  void kill_attempt() override { attempt_->kill_within({}); }
+  std::string random_name() override { return random_text(); }
+
+  RunOptions options_;
+  Console& console_;
+  RankSessions& sessions_;
+  Time began_ = os::now();
+  os::EventLoop loop_;
+  RepeatedInput input_{loop_};
+  Regrouping regrouping_;
+  PeerNetwork network_;
+  WatchersDoor watchers_;
+  std::list<std::optional<SecureConnection>> questions_to_agent_;
+  std::optional<SignalWatch> signals_;
+  std::set<int> signals_for_next_attempt_;
+  int interrupted_by_ = 0;
+  std::optional<Outcome> own_end_;  // if we leave without the others
+
+  // Of the latest attempt that we were in.
+  std::optional<Attempt> attempt_;
+  NodeId machine_ = 0;
+  std::string seed_;
+  Outcome outcome_;
+  std::optional<FinalReport> final_report_;
+  std::filesystem::file_time_type attempt_began_;
+  std::string agents_report_;
+};
+
+}  // namespace sluice::launch

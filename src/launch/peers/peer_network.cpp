@@ -1,0 +1,205 @@
+#include "launch/peers/peer_network.h"
+
+#include <fmt/format.h>
+
+#include "launch/control/words.h"
+#include "launch/join/join_host.h"
+#include "launch/net/interfaces.h"
+#include "launch/status/status_socket.h"
+#include "os/clock.h"
+#include "os/host_name.h"
+
+namespace sluice {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, attempt, machine, keeper)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, attempt, seed, roster, tickets, cards, losses)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, keeper, reaches, card, ticket, quiet_ns, attempt, seed,
+                                   phase, has_accepted, have_all_accepted, sees_it_run, has_enough,
+                                   news, outcome)
+
+namespace launch {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, host_name, boot_id, door_host, door_port, link_host,
+                                   link_port, input_bytes)
+
+namespace {
+
+constexpr const char* kStandingKey = "standing";
+constexpr const char* kPlanKey = "plan";
+constexpr Duration kPauseAfterError = std::chrono::milliseconds(250);
+
+}  // namespace
+
+Card Card::read(const std::string& text) {
+  return text.empty() ? Card{} : Message::parse(text).get<Card>();
+}
+
+PeerNetwork::PeerNetwork(const RunOptions& options, std::int64_t input_bytes,
+                         Regrouping& regrouping, os::EventLoop& loop, StatusHandler on_status)
+    : options_(options),
+      self_(options.join->self),
+      regrouping_(regrouping),
+      loop_(loop),
+      on_status_(std::move(on_status)),
+      applicant_(options),
+      card_{.host_name = os::host_name(),
+            .boot_id = boot_id(),
+            .door_host = host_of(loopback_address()),
+            .input_bytes = input_bytes} {
+  open_link_port();
+  if (self_ > options.spares) return;
+  const std::uint16_t port = options.join->port;
+  try {
+    door_.emplace(loop,
+                  self_ == 0 ? listen_on(with_port(listening_address(), port))
+                             : listen_from(listening_address(), port + 1),
+                  applicant_.key, options.keepers(),
+                  Door::Handlers{std::bind_front(&PeerNetwork::on_caller_message, this),
+                                 [this](Door::Caller caller) { callers_.erase(caller); }});
+  } catch (const std::system_error& error) {
+    throw LaunchError(fmt::format(
+        "cannot listen on port {}: {}; give --join another port, and --node-id 0 to one machine",
+        port, error.code().message()));
+  }
+  card_.door_port = door_->port();
+  show_card();
+}
+
+os::SocketAddress PeerNetwork::listening_address() const {
+  return explicit_loopback(*options_.join).value_or(every_interface());
+}
+
+os::SocketAddress PeerNetwork::address_of(const std::string& host, std::uint16_t port) const {
+  const os::SocketAddress address = resolve(host, port);
+  return is_loopback(address)
+             ? with_port(explicit_loopback(*options_.join).value_or(first_keepers_address_), port)
+             : address;
+}
+
+void PeerNetwork::open_link_port() {
+  os::SocketAddress address = listening_address();
+  if (!options_.interface.empty())
+    card_.link_host = host_of(address = interface_address(options_.interface, AF_INET));
+  link_listener_ = listen_from(address, options_.join->port + 1);
+  card_.link_port = port_of(local_address(link_listener_.get()));
+  show_card();
+}
+
+// Without a port for links we can be in no plan.
+void PeerNetwork::show_card() { regrouping_.set_card(link_listener_ ? Message(card_).dump() : ""); }
+
+AgentSetup PeerNetwork::take_place(NodeId machine) {
+  const Plan& plan = regrouping_.plan();
+  AgentSetup setup{.job = options_.job,
+                   .self = machine,
+                   .key = derive_key(applicant_.key, {"job key", plan.seed}),
+                   .listener = std::move(link_listener_),
+                   .nodes_on_host = 0,
+                   .grace = options_.grace,
+                   .is_supervised = true,
+                   .start_timeout = options_.start_timeout()};
+  if (options_.job.shape.nodes == 1) setup.listener = {};
+  for (const KeeperId keeper : plan.roster) {
+    const Card card = Card::read(plan.cards.at(keeper));
+    setup.addresses.push_back(
+        address_of(card.link_host.empty() ? card.door_host : card.link_host, card.link_port));
+    setup.host_names.push_back(card.host_name);
+    if (card.boot_id == card_.boot_id) ++setup.nodes_on_host;
+  }
+  show_card();
+  return setup;
+}
+
+Message PeerNetwork::news_for(KeeperId keeper) const {
+  Message message{{kStandingKey, regrouping_.standing()}};
+  if (regrouping_.lacks_plan(keeper)) message[kPlanKey] = regrouping_.plan();
+  return message;
+}
+
+Standing PeerNetwork::take(const Message& message) {
+  auto standing = message.at(kStandingKey).get<Standing>();
+  const bool has_plan = message.contains(kPlanKey);
+  const Plan plan = has_plan ? message.at(kPlanKey).get<Plan>() : Plan{};
+  regrouping_.on_heard(standing, has_plan ? &plan : nullptr, os::now());
+  return standing;
+}
+
+// A call begins as one in a plain join does, so that either kind of job can refuse the other.
+void PeerNetwork::on_caller_message(Door::Caller caller, const Message& message) {
+  if (message.contains(kStatusKey)) return on_status_(*door_, caller, message);
+  SecureConnection& connection = door_->connection(caller);
+  if (message.contains(kStandingKey)) {
+    const KeeperId keeper = callers_[caller] = take(message).keeper;
+    return connection.send(news_for(keeper));
+  }
+  const auto theirs = message.get<Application>();
+  if (theirs.terms == introduction_of(applicant_.application).terms) return;
+  if (const auto line = disagreement(applicant_.application, theirs)) {
+    connection.send({{kRefusalKey, trouble_ = *line}, {kCallAgainKey, true}});
+    connection.hang_up();
+  }
+}
+
+void PeerNetwork::on_answer(const Message& message) {
+  if (message.contains(kRefusalKey)) {
+    trouble_ = message.at(kRefusalKey).get<std::string>();  // the port may still be the last job's
+    return;
+  }
+  was_answered_ = true;
+  const Standing answer = take(message);
+  const bool knows_a_lower_one = answer.reaches < called_;
+  if (knows_a_lower_one) next_to_call_ = answer.reaches;
+  call_next_at_ = knows_a_lower_one ? std::min(call_next_at_, os::now() + kPulseInterval)
+                                    : os::now() + Regrouping::kFresh;
+}
+
+void PeerNetwork::call_next() try {
+  call_.reset();
+  call_next_at_ = os::now() + kPauseAfterError;
+  called_ =
+      std::exchange(next_to_call_, (next_to_call_ + 1) % std::min(self_, options_.spares + 1));
+  if (!was_answered_) {
+    called_ = 0;
+    const std::vector<os::SocketAddress> all =
+        addresses_of(options_.join->host, options_.join->port);
+    first_keepers_address_ = all[calls_++ % all.size()];
+  }
+  const Card card = Card::read(regrouping_.plan().cards[called_]);
+  if (called_ != 0 && card.door_port == 0) return;
+  os::FileDescriptor socket = start_connecting(
+      called_ == 0 ? first_keepers_address_ : address_of(card.door_host, card.door_port));
+  if (!was_answered_) card_.door_host = host_of(local_address(socket.get()));
+  show_card();
+  const auto on_closed = [this](const SecureConnection::Closure& closure) {
+    if (!closure.peer_hung_up)
+      trouble_ = closure.wrong_key ? "machine 0 has another secret" : closure.reason;
+    call_.reset();
+    call_next_at_ = os::now() + kPauseAfterError;
+  };
+  call_.emplace(
+      loop_, std::move(socket), SecureConnection::Role::kCaller, applicant_.key,
+      SecureConnection::Handlers{std::bind_front(&PeerNetwork::on_answer, this), on_closed});
+  call_->send(introduction_of(applicant_.application));
+  call_->send(applicant_.application);
+  call_->send(news_for(called_));
+  call_next_at_ = os::now() + Regrouping::kFresh;
+} catch (const std::runtime_error& error) {
+  trouble_ = error.what();
+}
+
+void PeerNetwork::advance() {
+  if (self_ != 0 && os::now() >= call_next_at_) call_next();
+  const Standing& own = regrouping_.standing();
+  const std::string gist =
+      Message{own.seed, own.card, own.phase, own.have_all_accepted, own.news}.dump();
+  const bool has_changed = std::exchange(last_told_, gist) != gist;
+  if (call_ && (has_changed || os::now() >= next_pulse_)) {
+    next_pulse_ = os::now() + kPulseInterval / 2;
+    call_->send(news_for(called_));
+  }
+  if (!has_changed) return;
+  for (const auto& [caller, keeper] : callers_) door_->connection(caller).send(news_for(keeper));
+}
+
+}  // namespace launch
+}  // namespace sluice

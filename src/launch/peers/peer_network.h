@@ -1,0 +1,71 @@
+// Carries a Regrouping's standings between the keepers of a `--join`.
+#pragma once
+
+#include "launch/join/join.h"
+#include "launch/net/door.h"
+#include "protocol/job/regrouping.h"
+
+namespace sluice::launch {
+
+// A keeper's card, as JSON. The hosts are in numbers, and loopback is keeper 0's host.
+struct Card {
+  std::string host_name;
+  std::string boot_id;
+  std::string door_host;
+  std::uint16_t door_port = 0;
+  std::string link_host;
+  std::uint16_t link_port = 0;
+  std::int64_t input_bytes = 0;
+
+  static Card read(const std::string& text);
+};
+
+// Keeper 0 listens at the join's port. With S spares, keepers 1 to S listen too, since one of them
+// must be left if the job is to go on. Call advance() after each turn of the loop.
+class PeerNetwork {
+ public:
+  using StatusHandler = std::function<void(Door&, Door::Caller, const Message&)>;
+  // Throws LaunchError.
+  PeerNetwork(const RunOptions& options, std::int64_t input_bytes, Regrouping& regrouping,
+              os::EventLoop& loop, StatusHandler on_status);
+
+  void advance();
+  // Each attempt gets a new port for its links, which closes with its agent.
+  void open_link_port();
+  AgentSetup take_place(NodeId machine);
+  const std::string& trouble() const { return trouble_; }  // with the latest call
+
+ private:
+  Message news_for(KeeperId keeper) const;
+  Standing take(const Message& message);
+  void on_caller_message(Door::Caller caller, const Message& message);
+  void on_answer(const Message& message);
+  void call_next();
+  void show_card();
+  os::SocketAddress listening_address() const;
+  os::SocketAddress address_of(const std::string& host, std::uint16_t port) const;
+
+  const RunOptions& options_;
+  const KeeperId self_;
+  Regrouping& regrouping_;
+  os::EventLoop& loop_;
+  const StatusHandler on_status_;
+  const Applicant applicant_;  // for its key, and for what all machines must agree on
+  Card card_;
+  os::FileDescriptor link_listener_;
+
+  std::optional<Door> door_;
+  std::map<Door::Caller, KeeperId> callers_;
+  std::optional<SecureConnection> call_;
+  KeeperId called_ = 0;
+  KeeperId next_to_call_ = 0;
+  std::size_t calls_ = 0;
+  os::SocketAddress first_keepers_address_ = loopback_address();
+  bool was_answered_ = false;
+  std::string trouble_;
+  Time call_next_at_{};
+  Time next_pulse_{};
+  std::string last_told_;
+};
+
+}  // namespace sluice::launch

@@ -1,0 +1,59 @@
+// Each rank has a session of its own, because Linux shares a busy host's processors out by session.
+// See journal/launcher-sessions.md.
+//
+// So neither the terminal's keys nor a signal to our process group reach the ranks by themselves.
+// This makes up for that.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <string>
+
+#include "base/types.h"
+#include "launch/process/shared_array.h"
+
+namespace sluice::launch {
+
+// Making one forks the sweeper, which has a session of its own too. If this process and all that it
+// forks later are killed, the sweeper ends what is left of the ranks once they have had their time.
+// It calls hold_signals(). Make it before a Descendants, and keep it until _exit.
+class RankSessions {
+ public:
+  // A sweeper may have a name. This then first waits for an earlier one of that name to finish.
+  RankSessions(std::int32_t ranks, Duration grace, const std::string& name = "");
+
+  // For the parent of these ranks. From now on Ctrl-Z stops them along with it, and
+  // Ctrl-\ ends them. The calls below are about these ranks alone.
+  void take_charge_of(RankId first, RankId end);
+  void add(RankId rank, pid_t leader);
+  // An empty group's id may be given to a stranger. So whoever collects a child calls the first
+  // with that child's group. The second looks at all, and is for when nobody may have done so.
+  void forget_if_empty(pid_t id);
+  void forget_the_empty();
+  bool has(pid_t process) const;
+  void signal_all(int signal) const;
+
+  // From then on the sweeper kills every rank, unless a later call comes first.
+  void kill_all_at(Time deadline) { deadline_[0] = deadline; }
+  int lifeline() const { return lifeline_.get(); }
+  pid_t sweeper() const { return sweeper_; }
+  // Last of all, when no rank is left.
+  void dismiss_sweeper() const;
+
+ private:
+  struct Group {
+    std::atomic<pid_t> id;  // 0 for none
+    std::atomic<std::uint64_t> leaders_birth;
+  };
+
+  [[noreturn]] void become_sweeper(int lifeline, int name, Duration grace);
+
+  SharedArray<Group> groups_;  // by rank
+  std::span<Group> own_ = groups_;
+  SharedArray<std::atomic<Time>> deadline_{1};
+  os::FileDescriptor lifeline_;
+  pid_t sweeper_ = 0;
+};
+
+}  // namespace sluice::launch

@@ -1,0 +1,58 @@
+#include "launch/starters/commands.h"
+
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "launch/output/line_sink.h"
+#include "launch/process/file_limit.h"
+#include "launch/process/pipe.h"
+#include "launch/run_options.h"
+#include "os/argument_list.h"
+#include "os/clock.h"
+#include "os/resource_limits.h"
+
+namespace sluice::launch {
+
+pid_t Commands::start(const std::vector<std::string>& words, const std::string& input) {
+  const std::vector<char*> arguments = os::pointers_to(words);
+  const Pipe feed;
+  write_all(feed.writer.get(), input);
+  Pipe trouble;
+  const pid_t child = os::make_process();
+  if (child == 0) {
+    setsid();
+    dup2(feed.reader.get(), STDIN_FILENO);
+    dup2(messages_, STDOUT_FILENO);
+    dup2(messages_, STDERR_FILENO);
+    setrlimit(RLIMIT_NOFILE, &original_file_limit());  // Slurm gives it to the tasks
+    sigset_t none;
+    sigemptyset(&none);
+    sigprocmask(SIG_SETMASK, &none, nullptr);
+    execvp(arguments[0], arguments.data());
+    const int error = errno;
+    std::ignore = write(trouble.writer.get(), &error, sizeof error);
+    _exit(kExitNoProgram);
+  }
+  trouble.writer = {};
+  if (int error = 0; read(trouble.reader.get(), &error, sizeof error) == sizeof error) {
+    throw std::system_error(error, std::generic_category(), "cannot run " + words.front());
+  }
+  running_.insert(child);
+  return child;
+}
+
+Commands::~Commands() {
+  using namespace std::chrono_literals;
+  for (const pid_t child : running_) kill(child, SIGTERM);
+  const Time deadline = os::now() + 5s;
+  for (const pid_t child : running_) {
+    while (waitpid(child, nullptr, WNOHANG) == 0) {
+      if (os::now() >= deadline) kill(child, SIGKILL);
+      std::this_thread::sleep_for(5ms);
+    }
+  }
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,113 @@
+// In a Slurm allocation, one step has a keeper on each node as its task.
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "launch/starters/commands.h"
+#include "launch/starters/lent_descriptors.h"
+#include "launch/starters/starter.h"
+#include "os/exit_status.h"
+#include "pmi/client.h"
+
+namespace sluice::launch {
+namespace {
+
+constexpr const char* kInvitationVariable = "SLUICE_INVITATION";
+
+// srun must not see these, but the ranks get them as the user had them. They are settings for one
+// rank, and our one task on a node holds all of its ranks.
+constexpr std::array kVariablesForRanksOnly{
+    "SRUN_CPUS_PER_TASK",   "SLURM_CPUS_PER_TASK",   "SLURM_TRES_PER_TASK",
+    "SLURM_GPUS_PER_TASK",  "SLURM_NTASKS_PER_CORE", "SLURM_NTASKS_PER_SOCKET",
+    "SLURM_NTASKS_PER_GPU", "SLURM_CPU_BIND",        "SLURM_MEM_BIND",
+    "SLURM_GPU_BIND",       "SLURM_TRES_BIND",       "SLURM_HINT"};
+
+std::string hidden_name(const char* variable) { return std::string("SLUICE_HIDDEN_") + variable; }
+
+void rename_variable(const std::string& from, const std::string& to) {
+  const char* const value = std::getenv(from.c_str());
+  value ? setenv(to.c_str(), value, 1) : unsetenv(to.c_str());
+  unsetenv(from.c_str());
+}
+
+void prepare_environment() {
+  for (const char* name : kVariablesForRanksOnly) rename_variable(name, hidden_name(name));
+  // These would have srun write its messages somewhere else.
+  for (const char* name : {"SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SRUN_OUTPUT", "SRUN_ERROR"})
+    unsetenv(name);
+  // These place ranks, and would have srun start several keepers on a node.
+  for (const char* name : {"SLURM_HOSTFILE", "SLURM_DISTRIBUTION", "SLURM_ARBITRARY_NODELIST"})
+    unsetenv(name);
+  // srun refuses these beside our --whole and --overlap.
+  for (const char* name : {"SLURM_EXACT", "SLURM_EXCLUSIVE"}) unsetenv(name);
+}
+
+class SrunStarter : public Starter {
+ public:
+  SrunStarter(int nodes, const Invitation& invitation, int messages) try : srun_(messages) {
+    std::vector<std::string> command{
+        "srun",
+        fmt::format("--nodes={}", nodes),
+        fmt::format("--ntasks={}", nodes),
+        "--ntasks-per-node=1",
+        "--whole",
+        "--cpu-bind=none",  // the site's default may be one core for a task
+        "--mpi=none",
+        "--export=ALL",
+        "--input=none",
+        "--no-kill",  // these three leave a lost node to us
+        "--kill-on-bad-exit=0",
+        "--wait=0"};
+    // Jobs of one machine run side by side, as they do from a shell that is on the node.
+    if (nodes == 1) command.emplace_back("--overlap");
+    if (const char* const own_node = std::getenv(kSlurmNodeVariable); own_node && nodes == 1) {
+      command.push_back(fmt::format("--nodelist={}", own_node));
+      lend_descriptors();
+    }
+    command.insert(command.end(),
+                   {std::filesystem::read_symlink("/proc/self/exe"), kKeeperCommand});
+    prepare_environment();
+    setenv(kInvitationVariable, Message(invitation).dump().c_str(), 1);
+    srun_.start(command, "");
+  } catch (const std::system_error& why) {
+    throw LaunchError(fmt::format(
+        "cannot run srun to reach the allocation's {} nodes: {}; give --local-nodes 1 to stay here",
+        nodes, why.code().message()));
+  }
+
+  void on_child_exited(const EndedChild& child, Coordinator& coordinator) override {
+    if (!srun_.on_exited(child.pid)) return;
+    coordinator.fail_for_good(launchers_failure("srun " + os::describe_exit(child.wait_status)));
+  }
+
+  bool has_processes() const override { return srun_.any_left(); }
+
+ private:
+  Commands srun_;
+};
+
+}  // namespace
+
+std::unique_ptr<Starter> start_by_srun(const RunOptions& options, const Invitation& invitation,
+                                       int messages) {
+  return std::make_unique<SrunStarter>(options.keepers(), invitation, messages);
+}
+
+// An older srun says this even of our --cpu-bind=none.
+bool is_noise_of_srun(std::string_view line) {
+  return line == "srun: cluster configuration lacks support for cpu binding\n";
+}
+
+std::optional<Invitation> invitation_from_srun() {
+  char* const text = std::getenv(kInvitationVariable);
+  if (!text) return std::nullopt;
+  auto invitation = Message::parse(text).get<Invitation>();
+  explicit_bzero(text, std::strlen(text));  // or /proc would still show the secret
+  unsetenv(kInvitationVariable);
+  invitation.keeper = pmi::number_in("SLURM_PROCID").value_or(0);
+  for (const char* name : kVariablesForRanksOnly) rename_variable(hidden_name(name), name);
+  borrow_descriptors();
+  return invitation;
+}
+
+}  // namespace sluice::launch

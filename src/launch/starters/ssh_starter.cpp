@@ -1,0 +1,103 @@
+// For a list of hosts, ssh runs a keeper on each. The invitation goes on its standard input, where
+// `ps` does not show it, and the user's command and variables go over the keeper's own line.
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <iostream>
+#include <iterator>
+#include <sstream>
+
+#include "launch/net/interfaces.h"
+#include "launch/starters/commands.h"
+#include "launch/starters/starter.h"
+#include "os/exit_status.h"
+
+namespace sluice::launch {
+namespace {
+
+// Logins that have not led to a call yet.
+constexpr std::size_t kMostLogins = 32;
+
+std::vector<std::string> login_command() {
+  const char* const chosen = std::getenv("SLUICE_SSH");
+  std::istringstream text(chosen ? chosen : "");
+  std::vector<std::string> words{std::istream_iterator<std::string>(text), {}};
+  if (!words.empty()) return words;
+  return {"ssh", "-T", "-x", "-o", "BatchMode=yes", "-o", "ConnectTimeout=10"};
+}
+
+// ssh hands its words to the remote user's shell. A plain path stays bare, for commands that do
+// not.
+std::string quoted_for_shell(const std::string& word) {
+  const auto is_plain = [](unsigned char c) {
+    return std::isalnum(c) != 0 || std::strchr("/._-+", c);
+  };
+  if (std::ranges::all_of(word, is_plain)) return word;
+  std::string quoted = "'";
+  for (const char c : word) quoted += c == '\'' ? std::string(R"('\'')") : std::string(1, c);
+  return quoted + "'";
+}
+
+class SshStarter : public Starter {
+ public:
+  SshStarter(const std::vector<std::string>& hosts, Invitation invitation, int messages)
+      : hosts_(hosts), invitation_(std::move(invitation)), commands_(messages) {
+    log_in_to_more();
+  }
+
+  // From here on the job does not depend on that ssh.
+  void on_first_call(KeeperId keeper) override {
+    std::erase_if(logins_, [keeper](const auto& login) { return login.second == keeper; });
+    log_in_to_more();
+  }
+
+  void on_child_exited(const EndedChild& child, Coordinator& coordinator) override {
+    commands_.on_exited(child.pid);
+    const auto login = logins_.extract(child.pid);
+    if (!login || coordinator.is_over()) return;
+    coordinator.on_gone(login.mapped(),
+                        fmt::format("{} {}", child.name, os::describe_exit(child.wait_status)));
+    log_in_to_more();
+  }
+
+  bool has_processes() const override { return commands_.any_left(); }
+
+ private:
+  void log_in_to_more() {
+    for (KeeperId& next = invitation_.keeper;
+         next < std::ssize(hosts_) && logins_.size() < kMostLogins; ++next) {
+      std::vector<std::string> command{own_program_, kKeeperCommand};
+      if (!is_name_of_this_host(hosts_[next])) {
+        command = login_command();
+        command.insert(command.end(),
+                       {hosts_[next], quoted_for_shell(own_program_), kKeeperCommand});
+      }
+      logins_[commands_.start(command, Message(invitation_).dump() + "\n")] = next;
+    }
+  }
+
+  const std::vector<std::string>& hosts_;
+  const std::string own_program_ = std::filesystem::read_symlink("/proc/self/exe");
+  Invitation invitation_;  // for the next host
+  Commands commands_;
+  std::map<pid_t, KeeperId> logins_;
+};
+
+}  // namespace
+
+std::unique_ptr<Starter> start_by_ssh(const RunOptions& options, Invitation invitation,
+                                      int messages) {
+  return std::make_unique<SshStarter>(options.hosts, std::move(invitation), messages);
+}
+
+Invitation invitation_from_ssh() try {
+  std::string line;
+  if (isatty(STDIN_FILENO) == 0) std::getline(std::cin, line);
+  return Message::parse(line).get<Invitation>();
+} catch (const Message::exception&) {
+  refuse_usage(
+      "`sluice run` starts `sluice keeper` by itself, and SLUICE_SSH must pass its input on; see "
+      "sluice --help");
+}
+
+}  // namespace sluice::launch

@@ -1,0 +1,285 @@
+#include "protocol/job/coordinator.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+#include <utility>
+
+#include "base/check.h"
+#include "base/quantity.h"
+
+namespace sluice {
+namespace {
+
+// A keeper that was heard this recently is taken to be there.
+constexpr Duration kFresh = 5 * kPulseInterval;
+// A scheduler signals one node after another.
+constexpr Duration kSignalSpread = std::chrono::seconds(2);
+// For a keeper to kill its ranks once its lease has run out.
+constexpr Duration kLeaseSlack = std::chrono::seconds(5);
+
+}  // namespace
+
+Coordinator::Coordinator(const Config& config, Port& port, Time now)
+    : config_(config),
+      port_(port),
+      keepers_(config.machines + config.spares),
+      roster_(config.machines),
+      calls_due_by_(config.may_queue ? kNever : now + config.start_timeout),
+      last_awake_(now),
+      last_heard_any_(now),
+      may_restart_(config.restarts > 0) {
+  std::iota(roster_.begin(), roster_.end(), 0);
+}
+
+bool Coordinator::on_heard(KeeperId keeper, Time now) {
+  // If nobody was heard, it was most likely we who were cut off.
+  if (now - last_heard_any_ > kFresh) overlook(now - last_heard_any_, now);
+  last_heard_any_ = now;
+  has_told_of_separation_ = false;
+  Keeper& heard = keepers_.at(keeper);
+  if (may_restart_ && outcome_.kind == Outcome::Kind::kFailed && heard.machine &&
+      now - heard.heard_at > kFresh) {
+    // TCP may deliver pulses from before a cut long after it, all at once. They must not put off
+    // the restart by another lease. A keeper that is really back goes on pulsing.
+    if (now - heard.stirred_at > kFresh) heard.stirred_at = now;
+    if (now - heard.stirred_at < kPulseInterval / 2) return false;
+  }
+  heard.heard_at = now;
+  if (calls_due_by_ == kNever) calls_due_by_ = now + config_.start_timeout;
+  return heard.state != State::kBusy || heard.machine.has_value();
+}
+
+void Coordinator::on_ready(KeeperId keeper) {
+  SLUICE_CHECK(keepers_.at(keeper).state != State::kBusy);
+  keepers_[keeper].state = State::kReady;
+}
+
+void Coordinator::on_failure(KeeperId keeper, const JobFailure& failure) {
+  if (machine_of(keeper)) note_failure(failure);
+}
+
+void Coordinator::on_ended(KeeperId keeper, const Outcome& outcome) {
+  keepers_.at(keeper).state = State::kEnded;
+  if (!std::exchange(keepers_[keeper].machine, std::nullopt)) return;
+  has_any_ended_ = true;
+  if (outcome.kind != Outcome::Kind::kFailed) return outcome_.merge(outcome);
+  note_failure(launchers_failure(outcome.cause, outcome.blame, outcome.exit_code));
+}
+
+void Coordinator::on_terminated(KeeperId keeper, Time now) {
+  keepers_.at(keeper).is_terminated = true;
+  terminations_known_at_ = now + kSignalSpread;
+}
+
+void Coordinator::on_users_interrupt() {
+  was_interrupted_ = true;
+  may_restart_ = false;
+}
+
+void Coordinator::on_gone(KeeperId keeper, const std::string& why) {
+  keepers_.at(keeper).why_gone = why;
+  if (const std::optional<NodeId> machine = machine_of(keeper)) {
+    note_failure(launchers_failure(fmt::format("{} is lost: {}", name_of(*machine), why),
+                                   Blame::on_machine(*machine)));
+  }
+}
+
+void Coordinator::fail_for_good(const JobFailure& failure) {
+  if (is_over_) return;
+  may_restart_ = false;
+  is_over_ = !is_running_;
+  if (is_over_) outcome_ = {};
+  note_failure(failure);
+}
+
+bool Coordinator::is_any_out_of_reach(Time now) const {
+  return std::ranges::any_of(
+      keepers_, [now](const Keeper& keeper) { return now - keeper.heard_at > kFresh; });
+}
+
+std::string Coordinator::name_of(NodeId machine) const {
+  const std::string host = port_.host_of(roster_[machine]);
+  return host.empty() ? fmt::format("machine {}", machine)
+                      : fmt::format("machine {} ({})", machine, host);
+}
+
+void Coordinator::note_failure(const JobFailure& failure) {
+  if (failure.blame.kind == Blame::Kind::kJob) may_restart_ = false;
+  has_had_sigterm_ |= failure.blame.kind == Blame::Kind::kSigterm;
+  if (outcome_.kind == Outcome::Kind::kFailed) return;
+  outcome_.merge(Outcome::of(failure));
+  is_blame_certain_ =
+      failure.declared_by == kDeclaredByLauncher || failure.declared_by == failure.blame.machine;
+  port_.raise_alarm(failure);
+}
+
+void Coordinator::note_loss(NodeId machine) {
+  const auto is_this = [&](const Loss& loss) {
+    return loss.attempt == attempts_ - 1 && loss.machine == machine;
+  };
+  if (std::ranges::none_of(losses_, is_this))
+    losses_.push_back({attempts_ - 1, machine, roster_[machine]});
+}
+
+// For a time in which nobody could be heard. Waiting longer is always safe.
+void Coordinator::overlook(Duration pause, Time now) {
+  for (Keeper& keeper : keepers_) keeper.heard_at = std::min(now, keeper.heard_at + pause);
+  last_heard_any_ = std::min(now, last_heard_any_ + pause);
+}
+
+void Coordinator::advance(Time now) {
+  if (const Duration pause = now - std::exchange(last_awake_, now); pause > 2 * kPulseInterval) {
+    overlook(pause, now);
+    if (calls_due_by_ != kNever) calls_due_by_ += pause;
+  }
+  if (is_running_) judge_silences(now);
+  const bool awaits_terminations = now < terminations_known_at_ && !was_interrupted_;
+  if (is_running_ && !awaits_terminations &&
+      std::ranges::none_of(roster_, [&](KeeperId id) { return machine_of(id).has_value(); })) {
+    end_attempt();
+  }
+  if (!is_running_ && !is_over_) regroup(now);
+}
+
+// A running job's agents judge each other, and unlike us they can tell congestion from loss. So we
+// judge only where they cannot: while their links come up, if there is just one or none is heard,
+// and at the end.
+void Coordinator::judge_silences(Time now) {
+  const SilenceLimit limit = config_.silence_limit;
+  Duration shortest = Duration::max();
+  for (const KeeperId id : roster_) shortest = std::min(shortest, now - keepers_[id].heard_at);
+  const bool is_ours_to_judge =
+      has_any_ended_ || outcome_.kind == Outcome::Kind::kFailed || config_.machines == 1 ||
+      shortest > longest_separation(limit) ||
+      (now - last_heard_any_ <= kFresh &&
+       (now - began_ < config_.start_timeout || shortest > limit.deadline()));
+  if (!is_ours_to_judge) {
+    if (shortest <= limit.deadline() || std::exchange(has_told_of_separation_, true)) return;
+    return port_.say(fmt::format(
+        "no machine can be heard; waiting for up to {}, in case only this host is cut off",
+        format_duration(longest_separation(limit))));
+  }
+
+  for (NodeId machine = 0; machine < config_.machines; ++machine) {
+    Keeper& keeper = keepers_[roster_[machine]];
+    const Duration silence = now - keeper.heard_at;
+    if (!keeper.machine || (silence <= limit.deadline() && !keeper.why_gone)) continue;
+    if (outcome_.kind != Outcome::Kind::kFailed) {
+      note_failure(launchers_failure(
+          fmt::format("{} was silent for more than {}", name_of(machine), limit.text()),
+          Blame::on_machine(machine)));
+    }
+    if (may_restart_ && silence <= lease_term(limit) + kLeaseSlack) continue;
+    keeper.machine.reset();
+    note_loss(machine);
+  }
+}
+
+// Its SIGTERM has let all ranks write a checkpoint, so they may even have exited with 0.
+void Coordinator::judge_terminations() {
+  const bool is_users =
+      was_interrupted_ || std::ranges::all_of(keepers_, [](const Keeper& keeper) {
+        return keeper.is_terminated || keeper.why_gone || keeper.state == State::kBusy;
+      });
+  const bool is_unfinished = outcome_.blame.kind == Blame::Kind::kSigterm ||
+                             (may_restart_ && outcome_.kind != Outcome::Kind::kFailed);
+  bool has_shut_down = false;
+  for (NodeId machine = 0; machine < config_.machines && !is_users; ++machine) {
+    if (!keepers_[roster_[machine]].is_terminated) continue;
+    if (!std::exchange(has_shut_down, true) && is_unfinished) {
+      outcome_ = Outcome::of(
+          launchers_failure(name_of(machine) + " is shutting down", Blame::on_machine(machine)));
+      port_.say(outcome_.cause);
+    }
+    if (outcome_.blame.is_a_loss()) note_loss(machine);
+  }
+  if (has_had_sigterm_ && !has_shut_down) may_restart_ = false;
+}
+
+void Coordinator::end_attempt() {
+  is_running_ = false;
+  judge_terminations();
+  const bool is_loss_known = !losses_.empty() && losses_.back().attempt == attempts_ - 1;
+  if (outcome_.blame.kind == Blame::Kind::kMachine && !is_loss_known) {
+    const NodeId blamed = outcome_.blame.machine;
+    if (is_blame_certain_ || was_ever_lost(roster_[blamed], losses_)) suspect_ = blamed;
+    note_loss(blamed);
+  }
+  is_over_ = outcome_.kind != Outcome::Kind::kFailed || !may_restart_;
+  if (outcome_.blame.is_a_loss() && config_.restarts > 0 && attempts_ > config_.restarts) {
+    port_.say(fmt::format("the job has used up its --restarts {}", config_.restarts));
+  }
+}
+
+Coordinator::Prospect Coordinator::prospect_of(KeeperId id, Time now) const {
+  const Keeper& keeper = keepers_[id];
+  if (keeper.why_gone || keeper.is_terminated) return Prospect::kLost;
+  if (keeper.state == State::kAwaited)
+    return now < calls_due_by_ ? Prospect::kInDoubt : Prospect::kLost;
+  const Duration silence = now - keeper.heard_at;
+  if (keeper.state == State::kReady && silence <= kFresh) return Prospect::kAvailable;
+  return silence <= config_.silence_limit.deadline() ? Prospect::kInDoubt : Prospect::kLost;
+}
+
+void Coordinator::regroup(Time now) {
+  std::vector<bool> is_seated(keepers_.size());
+  std::vector<NodeId> gaps;
+  bool is_any_in_doubt = false;
+  for (NodeId machine = 0; machine < config_.machines; ++machine) {
+    is_seated[roster_[machine]] = true;
+    const Prospect prospect = prospect_of(roster_[machine], now);
+    if (prospect == Prospect::kLost) gaps.push_back(machine);
+    is_any_in_doubt |= prospect == Prospect::kInDoubt;
+  }
+  std::vector<bool> is_available(keepers_.size());
+  std::size_t possible_spares = 0;
+  for (KeeperId id = 0; id < std::ssize(keepers_); ++id) {
+    const Prospect prospect = prospect_of(id, now);
+    is_available[id] = prospect == Prospect::kAvailable;
+    if (!is_seated[id] && prospect != Prospect::kLost) ++possible_spares;
+  }
+  if (gaps.size() > possible_spares) return give_up_for_want_of(gaps[possible_spares]);
+  if (is_any_in_doubt) return;
+  if (const auto roster = next_roster(roster_, is_available, losses_, suspect_))
+    begin_attempt(*roster, now);
+}
+
+void Coordinator::give_up_for_want_of(NodeId machine) {
+  if (attempts_ == 0) {
+    const std::string why = keepers_[machine].why_gone.value_or(
+        "it has not called within " + format_duration(config_.start_timeout));
+    return fail_for_good(
+        launchers_failure(fmt::format("cannot start {}: {}", name_of(machine), why)));
+  }
+  port_.say(fmt::format("cannot restart the job: no spare is left for {}", name_of(machine)));
+  note_loss(machine);
+  outcome_.exit_code = kExitLostMachine;
+  is_over_ = true;
+}
+
+void Coordinator::begin_attempt(const std::vector<KeeperId>& roster, Time now) {
+  if (attempts_ > 0)
+    port_.say(fmt::format("restart {} of at most {}", attempts_, config_.restarts));
+  for (NodeId machine = 0; machine < config_.machines; ++machine) {
+    const KeeperId id = roster[machine];
+    if (id != roster_[machine]) {
+      port_.say(
+          fmt::format("a spare ({}) takes the place of {}", port_.host_of(id), name_of(machine)));
+      if (attempts_ > 0) note_loss(machine);
+    }
+    keepers_[id].state = State::kBusy;
+    keepers_[id].machine = machine;
+  }
+  roster_ = roster;
+  if (attempts_++ == config_.restarts) may_restart_ = false;
+  is_running_ = true;
+  began_ = now;
+  outcome_ = {};
+  has_any_ended_ = false;
+  has_had_sigterm_ = false;
+  suspect_.reset();
+  port_.begin_attempt();
+}
+
+}  // namespace sluice

@@ -1,0 +1,116 @@
+// What a job's front decides: which keepers take part in an attempt, when that is over, and whether
+// there is another. See journal/launcher-one-front.md.
+#pragma once
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "protocol/job/lease.h"
+#include "protocol/job/outcome.h"
+#include "protocol/job/roster.h"
+
+namespace sluice {
+
+// The owner passes on what it hears from each keeper, in that keeper's order. It calls advance()
+// after that, and at least once in each kPulseInterval, until there is an outcome.
+class Coordinator {
+ public:
+  struct Config {
+    std::int32_t machines = 1;
+    std::int32_t spares = 0;
+    std::int32_t restarts = 0;
+    SilenceLimit silence_limit;
+    Duration start_timeout{};
+    bool may_queue = false;  // as Slurm's steps do; the timeout then runs from the first call
+  };
+  class Port {
+   public:
+    virtual ~Port() = default;
+    virtual void begin_attempt() = 0;  // on the keepers of roster()
+    // An attempt's first failure. Tell the user, and the keepers of roster().
+    virtual void raise_alarm(const JobFailure& failure) = 0;
+    virtual void say(const std::string& line) = 0;
+    virtual std::string host_of(KeeperId keeper) const = 0;  // empty if it is not known yet
+  };
+
+  Coordinator(const Config& config, Port& port, Time now);
+
+  // For any sign of life. Returns whether the keeper's lease may be renewed.
+  bool on_heard(KeeperId keeper, Time now);
+  // It has no ranks, and can take part in an attempt.
+  void on_ready(KeeperId keeper);
+  void on_failure(KeeperId keeper, const JobFailure& failure);
+  // No process of its attempt is left.
+  void on_ended(KeeperId keeper, const Outcome& outcome);
+  // It has had SIGTERM itself. Unless all have, or the front has, its host is shutting down.
+  void on_terminated(KeeperId keeper, Time now);
+  // It will never be heard again.
+  void on_gone(KeeperId keeper, const std::string& why);
+
+  bool forbid_restarts() { return std::exchange(may_restart_, false); }  // false if none was left
+  void on_users_interrupt();
+  void fail_for_good(const JobFailure& failure);
+  void advance(Time now);
+
+  std::int32_t attempts() const { return attempts_; }  // that have begun
+  bool is_running() const { return is_running_; }
+  const std::vector<KeeperId>& roster() const { return roster_; }  // by machine
+  // Its place in the attempt that is running, unless it has ended there or has been given up.
+  std::optional<NodeId> machine_of(KeeperId keeper) const { return keepers_.at(keeper).machine; }
+  const std::vector<Loss>& losses() const { return losses_; }
+  bool is_any_out_of_reach(Time now) const;
+  bool is_over() const { return is_over_; }
+  const Outcome& outcome() const { return outcome_; }  // of the latest attempt, so far
+
+ private:
+  enum class State : std::uint8_t { kAwaited, kReady, kBusy, kEnded };
+  enum class Prospect : std::uint8_t { kAvailable, kInDoubt, kLost };
+  struct Keeper {
+    State state = State::kAwaited;
+    Time heard_at{};
+    Time stirred_at{};  // its first sign of life after a silence
+    std::optional<NodeId> machine;
+    std::optional<std::string> why_gone;
+    bool is_terminated = false;
+  };
+
+  std::string name_of(NodeId machine) const;
+  void note_failure(const JobFailure& failure);
+  void note_loss(NodeId machine);
+  void judge_silences(Time now);
+  void overlook(Duration pause, Time now);
+  void judge_terminations();
+  void end_attempt();
+  Prospect prospect_of(KeeperId id, Time now) const;
+  void regroup(Time now);
+  void give_up_for_want_of(NodeId machine);
+  void begin_attempt(const std::vector<KeeperId>& roster, Time now);
+
+  const Config config_;
+  Port& port_;
+  std::vector<Keeper> keepers_;
+  std::vector<KeeperId> roster_;
+  std::vector<Loss> losses_;
+  Time calls_due_by_;
+  Time last_awake_;
+  Time last_heard_any_;
+  Time terminations_known_at_{};
+  bool was_interrupted_ = false;
+  bool has_told_of_separation_ = false;
+  std::int32_t attempts_ = 0;
+  bool may_restart_;  // once false, it stays so
+  bool is_running_ = false;
+  bool is_over_ = false;
+
+  // Of the latest attempt.
+  Time began_{};
+  Outcome outcome_;
+  bool has_any_ended_ = false;
+  bool is_blame_certain_ =
+      false;  // one machine that blames another may be the one that was cut off
+  bool has_had_sigterm_ = false;
+  std::optional<NodeId> suspect_;
+};
+
+}  // namespace sluice

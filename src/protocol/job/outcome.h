@@ -1,0 +1,49 @@
+// How a job has ended, on one machine or on all.
+#pragma once
+
+#include "protocol/common/job_failure.h"
+
+namespace sluice {
+
+// EX_TEMPFAIL: the same job may well succeed on other machines.
+inline constexpr std::int32_t kExitLostMachine = 75;
+// In JobFailure::declared_by, for a failure that no agent knows of yet.
+inline constexpr NodeId kDeclaredByLauncher = -1;
+
+inline JobFailure launchers_failure(std::string cause, Blame blame = {},
+                                    std::int32_t exit_code = 1) {
+  return {kDeclaredByLauncher, exit_code, std::move(cause), blame};
+}
+
+struct Outcome {
+  // From the mildest to the gravest.
+  enum class Kind : std::uint8_t {
+    kFinished,  // every rank has, with whatever exit code
+    kSpoilt,    // they have, but their output or work that they left running may be lost
+    kFailed,    // there was a job-fatal error
+  };
+
+  static Outcome spoilt(std::string cause, std::int32_t exit_code = 1) {
+    return {Kind::kSpoilt, exit_code, std::move(cause)};
+  }
+  static Outcome of(const JobFailure& failure) {
+    const bool has_lost_a_machine = failure.blame.kind == Blame::Kind::kMachine;
+    return {Kind::kFailed, has_lost_a_machine ? kExitLostMachine : failure.exit_code, failure.cause,
+            failure.blame};
+  }
+
+  // The first of the gravest stands, since the rest often follow from it. Only a failure replaces
+  // an exit code that the program has chosen.
+  void merge(const Outcome& later) {
+    const std::int32_t first_code = exit_code != 0 ? exit_code : later.exit_code;
+    if (later.kind > kind) *this = later;
+    if (kind != Kind::kFailed) exit_code = first_code;
+  }
+
+  Kind kind = Kind::kFinished;
+  std::int32_t exit_code = 0;
+  std::string cause;  // unless it has finished
+  Blame blame{};
+};
+
+}  // namespace sluice

@@ -1,0 +1,248 @@
+#include "protocol/job/regrouping.h"
+
+#include <fmt/format.h>
+
+#include <numeric>
+#include <utility>
+
+#include "base/check.h"
+
+namespace sluice {
+namespace {
+
+using namespace std::chrono_literals;
+using Phase = Standing::Phase;
+using News = Standing::News;
+
+// Beyond the wait for old ranks, for the keepers to find each other.
+constexpr Duration kTimeToGather = 20s;
+
+}  // namespace
+
+Regrouping::Regrouping(const Config& config, Port& port, Time now)
+    : config_(config),
+      port_(port),
+      started_at_(now),
+      own_{.keeper = config.self, .reaches = config.self, .ticket = port.random_name()},
+      peers_(config.machines + config.spares),
+      quiet_since_(now),
+      last_awake_(now),
+      waiting_since_(now) {
+  SLUICE_CHECK(config.spares < config.machines);
+  plan_.roster.resize(config.machines);
+  std::iota(plan_.roster.begin(), plan_.roster.end(), 0);
+  plan_.cards.resize(peers_.size());
+}
+
+const Standing* Regrouping::fresh_standing(KeeperId keeper, Time now) const {
+  if (keeper == config_.self) return &own_;
+  const Peer& peer = peers_[keeper];
+  return peer.standing && now - peer.heard_at <= kFresh ? &*peer.standing : nullptr;
+}
+
+bool Regrouping::do_all_machines(Time now, bool (*condition)(const Standing&)) const {
+  return std::ranges::all_of(plan_.roster, [&](KeeperId keeper) {
+    const Standing* standing = fresh_standing(keeper, now);
+    return standing && standing->seed == plan_.seed && standing->has_accepted &&
+           condition(*standing);
+  });
+}
+
+bool Regrouping::lacks_plan(KeeperId keeper) const {
+  const std::optional<Standing>& other = peers_.at(keeper).standing;
+  return other && other->attempt <= plan_.attempt && other->seed != plan_.seed;
+}
+
+void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
+  peers_.at(other.keeper) = {other, now};
+  // Of two plans with one number, at most one gets to run.
+  const bool has_won =
+      other.attempt == own_.attempt && other.have_all_accepted && other.seed != own_.seed;
+  if (plan && own_.news != News::kJobsEnd && (other.attempt > own_.attempt || has_won))
+    adopt(*plan, now);
+  if (other.seed != own_.seed) return;
+  own_.have_all_accepted |= other.have_all_accepted;
+  if (other.sees_it_run || other.has_enough) waiting_since_ = now;
+  if (other.news <= own_.news) return;
+  take_news(other.news, other.outcome, now);
+  // Our agent may still be waiting for its links, and then has no other way to hear of it.
+  if (has_ranks_ && other.outcome.kind == Outcome::Kind::kFailed) {
+    port_.fail_attempt({0, other.outcome.exit_code, other.outcome.cause, other.outcome.blame});
+  }
+}
+
+void Regrouping::take_news(News news, const Outcome& outcome, Time now) {
+  if (news <= own_.news) return;
+  own_.news = news;
+  own_.outcome = outcome;
+  if (news == News::kJobsEnd) ended_at_ = now;
+}
+
+void Regrouping::adopt(const Plan& plan, Time now) {
+  if (has_ranks_) port_.kill_attempt();
+  plan_ = plan;
+  quiet_since_ = std::min(quiet_since_, now);
+  waiting_since_ = now;
+  own_ = {own_.keeper,   own_.reaches, own_.card, own_.ticket,
+          own_.quiet_ns, plan.attempt, plan.seed};
+  if (std::ranges::count(plan.tickets, own_.ticket) == 0 || has_ranks_) return;
+  own_.ticket = port_.random_name();
+  own_.phase = Phase::kAccepted;
+  own_.has_accepted = true;
+  accepted_at_ = now;
+  quiet_since_ = kNever;
+}
+
+void Regrouping::on_failure(const JobFailure& failure, Time now) {
+  if (own_.phase == Phase::kRunning) note_own_outcome(Outcome::of(failure), now);
+}
+
+void Regrouping::on_ended(const Outcome& outcome, Time now) {
+  has_ranks_ = false;
+  if (own_.phase != Phase::kRunning) return;
+  own_.phase = Phase::kWaiting;
+  note_own_outcome(outcome, now);
+}
+
+void Regrouping::note_own_outcome(const Outcome& outcome, Time now) {
+  quiet_since_ = std::min(quiet_since_, now);
+  waiting_since_ = now;
+  const bool is_tried_again =
+      outcome.blame.is_a_loss() && may_restart_ && plan_.attempt < config_.restarts;
+  take_news(is_tried_again ? News::kFailure : News::kJobsEnd, outcome, now);
+}
+
+void Regrouping::advance(Time now) {
+  const auto own_machine = [this] {
+    return static_cast<NodeId>(std::ranges::find(plan_.roster, config_.self) -
+                               plan_.roster.begin());
+  };
+  const Duration limit = config_.silence_limit.deadline();
+  // The others may have gone on without us, and have not counted on a grace that begins only now.
+  if (const Duration pause = now - std::exchange(last_awake_, now); pause > limit) {
+    waiting_since_ = now;
+    if (own_.phase == Phase::kRunning) {
+      port_.fail_attempt(launchers_failure(
+          fmt::format("machine {} was stopped for {:.1f} s", own_machine(), in_seconds(pause)),
+          Blame::on_machine(own_machine())));
+      port_.kill_attempt();
+    }
+  }
+  own_.quiet_ns = std::max<Duration>(now - std::min(quiet_since_, now), {}).count();
+  own_.reaches = config_.self;
+  own_.sees_it_run = own_.has_enough = false;
+  for (KeeperId keeper = 0; keeper < std::ssize(peers_); ++keeper) {
+    const Standing* standing = fresh_standing(keeper, now);
+    if (standing) own_.reaches = std::min(own_.reaches, keeper);
+    own_.sees_it_run |= standing && standing->phase != Phase::kWaiting;
+  }
+  if (own_.sees_it_run) waiting_since_ = now;
+  const bool is_plan_due =
+      !own_.sees_it_run && own_.news != News::kJobsEnd && plan_.attempt < config_.restarts;
+  if (is_plan_due && own_.reaches == config_.self) propose(now);
+
+  own_.have_all_accepted |=
+      do_all_machines(now, [](const Standing& each) { return each.phase != Phase::kWaiting; });
+  if (own_.phase != Phase::kAccepted) return;
+  if (own_.news != News::kNone || now - accepted_at_ > limit) {
+    own_.phase = Phase::kWaiting;
+    note_own_outcome(Outcome::of(launchers_failure("a machine was lost as an attempt was to begin",
+                                                   Blame::on_rank(), kExitLostMachine)),
+                     now);
+  } else if (own_.have_all_accepted) {
+    own_.phase = Phase::kRunning;
+    has_ranks_ = true;
+    port_.begin_attempt(own_machine());
+  }
+}
+
+// Once any machine has left an attempt, all ranks have their error within 30 s, and are killed
+// after the grace. The suspect had been out of reach for 10 s of those already.
+Duration Regrouping::time_for_old_ranks(bool is_only_the_suspect_missing) const {
+  constexpr Duration kTimeToKill = 3s;
+  return config_.silence_limit.deadline() + (is_only_the_suspect_missing ? 0s : 10s) +
+         config_.grace + kTimeToKill;
+}
+
+void Regrouping::propose(Time now) {
+  for (std::size_t machine = 0; machine < plan_.tickets.size(); ++machine) {
+    const Standing* standing = fresh_standing(plan_.roster[machine], now);
+    if (standing && standing->ticket == plan_.tickets[machine]) return;  // it has yet to answer
+  }
+  std::vector<bool> is_available(peers_.size());
+  for (KeeperId keeper = 0; keeper < std::ssize(peers_); ++keeper) {
+    const Standing* standing = fresh_standing(keeper, now);
+    if (standing && standing->attempt > plan_.attempt) return;  // its plan is on the way
+    is_available[keeper] = standing && !standing->card.empty() && standing->news != News::kJobsEnd;
+  }
+  // If others are missing, one of those may have blamed a sound machine.
+  const std::vector<NodeId> missing = missing_machines(now);
+  const NodeId suspect = own_.outcome.blame.machine;
+  const bool has_suspect = own_.outcome.blame.kind == Blame::Kind::kMachine &&
+                           (missing.empty() || missing == std::vector{suspect});
+  // So may one whose cut has healed.
+  const bool is_suspect_again = has_suspect && was_ever_lost(plan_.roster[suspect], plan_.losses);
+  const auto roster = next_roster(plan_.roster, is_available, plan_.losses,
+                                  is_suspect_again ? std::optional(suspect) : std::nullopt);
+  if (!roster) return;
+  own_.has_enough = true;
+  waiting_since_ = now;
+
+  const bool is_first = plan_.attempt < 0;
+  const bool are_old_ranks_gone = is_first
+                                      ? std::ranges::count(is_available, false) == 0
+                                      : do_all_machines(now, [](const Standing&) { return true; });
+  if (!are_old_ranks_gone) {
+    // Whatever attempt may still have ranks, one of these keepers was in it, even one that has been
+    // started afresh and has forgotten that.
+    const Duration needed = time_for_old_ranks(has_suspect);
+    const auto is_too_soon = [&](KeeperId keeper) {
+      return Duration(fresh_standing(keeper, now)->quiet_ns) < needed;
+    };
+    if (std::ranges::any_of(*roster, is_too_soon) ||
+        (is_first && now - started_at_ < config_.start_timeout))
+      return;
+  }
+
+  Plan next{plan_.attempt + 1, port_.random_name(), *roster, {}, plan_.cards, plan_.losses};
+  for (KeeperId keeper = 0; keeper < std::ssize(peers_); ++keeper) {
+    if (is_available[keeper]) next.cards[keeper] = fresh_standing(keeper, now)->card;
+  }
+  for (NodeId machine = 0; machine < config_.machines; ++machine) {
+    next.tickets.push_back(fresh_standing(next.roster[machine], now)->ticket);
+    const bool was_lost =
+        next.roster[machine] != plan_.roster[machine] || (has_suspect && machine == suspect);
+    if (was_lost && !is_first)
+      next.losses.push_back({plan_.attempt, machine, plan_.roster[machine]});
+  }
+  adopt(next, now);
+}
+
+std::vector<NodeId> Regrouping::missing_machines(Time now) const {
+  std::vector<NodeId> missing;
+  for (NodeId machine = 0; machine < config_.machines; ++machine) {
+    const Standing* standing = fresh_standing(plan_.roster[machine], now);
+    if (!standing ||
+        (plan_.attempt >= 0 && !(standing->seed == plan_.seed && standing->has_accepted)))
+      missing.push_back(machine);
+  }
+  return missing;
+}
+
+// A spare has no other way to learn of the end, and may be in a short fault.
+bool Regrouping::is_over(Time now) const {
+  if (ended_at_ == kNever) return false;
+  const Duration patience = kDefaultSilenceLimit + (config_.spares + 1) * kFresh;
+  return now - ended_at_ > patience || std::ranges::all_of(peers_, [&](const Peer& peer) {
+           return !peer.standing || peer.standing->news == News::kJobsEnd ||
+                  ended_at_ - peer.heard_at > patience;
+         });
+}
+
+bool Regrouping::has_waited_in_vain(Time now) const {
+  const Duration wait = plan_.attempt < 0 ? config_.start_timeout + kFresh
+                                          : time_for_old_ranks(false) + kTimeToGather;
+  return ended_at_ == kNever && now - waiting_since_ > wait;
+}
+
+}  // namespace sluice

@@ -1,0 +1,121 @@
+// How the keepers of a `--join` agree on each attempt, with no front and whichever of them is lost.
+// See journal/launcher-restarts.md.
+//
+// Each keeper keeps telling its Standing to the lowest-numbered one that it can reach, and gets
+// that one's in return. Whoever hears enough that are waiting, and no lower one, proposes a Plan,
+// which runs once all of its machines have accepted it. There are fewer spares than machines, so
+// any two plans share a keeper, and a keeper is in one at a time. No election is needed.
+#pragma once
+
+#include <string>
+
+#include "protocol/job/lease.h"
+#include "protocol/job/outcome.h"
+#include "protocol/job/roster.h"
+
+namespace sluice {
+
+struct Plan {
+  std::int32_t attempt = -1;
+  std::string seed;                  // random; it names the plan, and gives the attempt's key
+  std::vector<KeeperId> roster;      // by machine
+  std::vector<std::string> tickets;  // likewise
+  std::vector<std::string> cards;    // by keeper; empty for one that was never heard
+  std::vector<Loss> losses;
+};
+
+struct Standing {
+  enum class Phase : std::uint8_t { kWaiting, kAccepted, kRunning };
+  // How an attempt has ended, as far as anybody is known to know.
+  enum class News : std::uint8_t { kNone, kFailure, kJobsEnd };
+
+  KeeperId keeper = 0;
+  KeeperId reaches = 0;  // a lower one that answers it, or else itself
+  std::string card;      // where it is; only the owner reads that
+  std::string ticket;    // random, and good for one plan, so that none is built on old news of it
+  std::int64_t quiet_ns = 0;  // how long it has been in no sound attempt
+
+  // About the latest plan that it knows.
+  std::int32_t attempt = -1;
+  std::string seed;
+  Phase phase = Phase::kWaiting;
+  bool has_accepted = false;
+  bool have_all_accepted = false;
+  bool sees_it_run = false;  // here, or on a keeper that it hears
+  bool has_enough = false;   // keepers for the next plan, once the old ranks must be gone
+  News news = News::kNone;
+  Outcome outcome;  // if there is news
+};
+
+// The owner calls advance() after each event, and at least once in each kPulseInterval.
+class Regrouping {
+ public:
+  struct Config {
+    KeeperId self = 0;
+    std::int32_t machines = 1;
+    std::int32_t spares = 0;
+    std::int32_t restarts = 0;
+    SilenceLimit silence_limit;
+    Duration grace{};
+    Duration start_timeout{};
+  };
+  class Port {
+   public:
+    virtual ~Port() = default;
+    virtual void begin_attempt(NodeId machine) = 0;  // of plan()
+    virtual void fail_attempt(const JobFailure& failure) = 0;
+    virtual void kill_attempt() = 0;
+    virtual std::string random_name() = 0;
+  };
+  // A keeper that was heard this recently is taken to be there.
+  static constexpr Duration kFresh = 3 * kPulseInterval;
+
+  Regrouping(const Config& config, Port& port, Time now);
+
+  void set_card(std::string card) { own_.card = std::move(card); }
+  // The plan comes along if lacks_plan() was true at the sender.
+  void on_heard(const Standing& other, const Plan* plan, Time now);
+  // Of our own attempt. After the second, no process of it is left here.
+  void on_failure(const JobFailure& failure, Time now);
+  void on_ended(const Outcome& outcome, Time now);
+  void forbid_restarts() { may_restart_ = false; }
+  void advance(Time now);
+
+  const Standing& standing() const { return own_; }
+  const Plan& plan() const { return plan_; }
+  bool lacks_plan(KeeperId keeper) const;
+  // These are for when no attempt runs here. After the first, all who could be told have been.
+  bool is_over(Time now) const;
+  bool has_waited_in_vain(Time now) const;
+  std::vector<NodeId> missing_machines(Time now) const;  // as far as we can tell
+
+ private:
+  struct Peer {
+    std::optional<Standing> standing;
+    Time heard_at{};
+  };
+
+  const Standing* fresh_standing(KeeperId keeper, Time now) const;
+  bool do_all_machines(Time now, bool (*condition)(const Standing&)) const;
+  Duration time_for_old_ranks(bool is_only_the_suspect_missing) const;
+  void take_news(Standing::News news, const Outcome& outcome, Time now);
+  void note_own_outcome(const Outcome& outcome, Time now);
+  void adopt(const Plan& plan, Time now);
+  void propose(Time now);
+
+  const Config config_;
+  Port& port_;
+  const Time started_at_;
+  Standing own_;
+  Plan plan_;
+  std::vector<Peer> peers_;
+  bool may_restart_ = true;
+  bool has_ranks_ = false;  // perhaps of an earlier plan
+  Time quiet_since_;        // kNever in a sound attempt
+  Time accepted_at_{};
+  Time last_awake_;
+  Time waiting_since_;
+  Time ended_at_ = kNever;
+};
+
+}  // namespace sluice

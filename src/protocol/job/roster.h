@@ -1,0 +1,32 @@
+// Which keepers are the job's machines in the next attempt.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "base/types.h"
+
+namespace sluice {
+
+// Keepers are numbered as they were started, the spares last.
+using KeeperId = std::int32_t;
+
+struct Loss {
+  std::int32_t attempt = 0;
+  NodeId machine = 0;
+  KeeperId keeper = 0;
+};
+
+inline bool was_ever_lost(KeeperId keeper, const std::vector<Loss>& losses) {
+  return std::ranges::count(losses, keeper, &Loss::keeper) > 0;
+}
+
+// Survivors keep their places, and so their local files. Spares fill the gaps, and one that was
+// never lost also replaces the suspect of the last failure. Nothing if there are too few.
+std::optional<std::vector<KeeperId>> next_roster(std::vector<KeeperId> roster,
+                                                 const std::vector<bool>& is_available,
+                                                 const std::vector<Loss>& losses,
+                                                 std::optional<NodeId> suspect);
+
+}  // namespace sluice

@@ -1,0 +1,150 @@
+#include "protocol/lane/rank_lanes.h"
+
+#include "base/mark.h"
+
+namespace sluice {
+
+using Way = RankLanes::Room::Way;
+
+RankLanes::RankLanes(const JobShape& shape, RankId self, const LaneMemory& memory, LaneWire& wire)
+    : shape_(shape),
+      self_(self),
+      node_(shape.node_of(self)),
+      index_(self - shape.first_rank(node_)),
+      memory_(memory),
+      board_(memory.board()),
+      wire_(wire),
+      pump_(shape, node_, memory, wire),
+      routes_(shape.nodes) {}
+
+// Whether this rank's packets have all been delivered, or are the agents'. A count that is far
+// ahead has been overwritten, and the agent will renew it.
+bool RankLanes::is_gone(int slot) const {
+  const std::uint64_t ahead = memory_.lane(slot).life.load() - pump_.find(slot)->ticket.life;
+  const bool was_late = (committed_late_ & SharedSet::bit(slot)) != 0;
+  return ahead >= (was_late ? SharedLane::kGone : SharedLane::kReleased) && ahead <= UINT32_MAX;
+}
+
+std::uint64_t RankLanes::forget_lanes_that_are_gone() {
+  std::uint64_t gone = 0;
+  for (int slot = 0; slot < memory_.limits().slots; ++slot) {
+    if (!pump_.find(slot) || !is_gone(slot)) continue;
+    Route& route = routes_[pump_.find(slot)->ticket.peer];
+    if (route.slot == slot) route = {route.given_to_agent};
+    pump_.remove(slot);
+    gone |= SharedSet::bit(slot);
+  }
+  return gone;
+}
+
+// The agent opens a lane only when the one before it in that slot, and on that route, is gone.
+void RankLanes::add(const LaneTicket& ticket) {
+  pump_.add(ticket);
+  committed_late_ &= ~SharedSet::bit(ticket.slot);
+  if (ticket.number != index_ % lanes_between(shape_, node_, ticket.peer)) return;
+  Route& route = routes_[ticket.peer];
+  route = {route.given_to_agent, static_cast<std::int16_t>(ticket.slot)};
+}
+
+RankLanes::Room RankLanes::reserve(RankId destination, std::size_t payload_bytes) {
+  Route& route = route_to(destination);
+  if (route.slot < 0) return {Way::kAgents};
+  if (!route.has_sent_barrier) [[unlikely]] {
+    if (const Room room = reserve_in(route.slot, 0); room.way != Way::kLane) return room;
+    const std::uint32_t on_flow = route.given_to_agent + pump_.find(route.slot)->ticket.taken_over;
+    commit({.source = self_, .destination = LaneRecord::kBarrier, .sequence = on_flow});
+    route.has_sent_barrier = true;
+  }
+  return reserve_in(route.slot, payload_bytes);
+}
+
+RankLanes::Room RankLanes::reserve_in(int slot, std::size_t payload_bytes) {
+  if (!pump_.enter(slot, LaneVisit::Purpose::kFilling)) [[unlikely]] {
+    pump_.leave();
+    if (is_gone(slot)) return {Way::kAgents};
+    SLUICE_MARK("lane: a packet waited while its lane closed");
+    return {Way::kWait};
+  }
+  SharedLane& lane = memory_.lane(slot);
+  std::uint64_t position = lane.reserved.load();
+  // The same for every length, or short packets could keep a long one out for ever.
+  const auto is_full = [&] {
+    return position + memory_.longest_record() >
+           lane.acknowledged.load() + memory_.limits().ring_bytes;
+  };
+  do {
+    if (!is_full()) continue;
+    lane.lacks_room.store(true);
+    if (!is_full()) continue;
+    SLUICE_MARK("lane: a ring was full");
+    pump_.leave();
+    return {Way::kWait};
+  } while (
+      !lane.reserved.compare_exchange(position, position + LaneRecord::length_with(payload_bytes)));
+  reserved_slot_ = slot;
+  reserved_at_ = position;
+  reserved_bytes_ = payload_bytes;
+  return {Way::kLane, memory_.record_at(slot, position).payload(payload_bytes)};
+}
+
+void RankLanes::commit(const PacketHeader& header) {
+  const LanePump::Held& held = *pump_.find(reserved_slot_);
+  LaneRecord& record = memory_.record_at(reserved_slot_, reserved_at_);
+  record.header = header;
+  held.sending.sign(record, reserved_bytes_, reserved_at_);
+  const std::uint64_t stamp = LaneMemory::stamp_for(held.ticket.life, reserved_at_);
+  record.seal.store(stamp << LaneRecord::kLengthBits | reserved_bytes_);
+  board_.unsent.add(reserved_slot_);
+  if (memory_.lane(reserved_slot_).life.load() != held.ticket.life) [[unlikely]] {
+    SLUICE_MARK("lane: it closed while a rank was filling a record");
+    committed_late_ |= SharedSet::bit(reserved_slot_);
+  }
+  pump_.leave();
+  has_committed_ = true;
+}
+
+bool RankLanes::attend(bool will_stay) {
+  const std::uint64_t open = board_.open.load();
+  // Others count on a waiter for every lane.
+  if (open == 0 || (open & ~pump_.held_slots()) != 0) return false;
+  if (will_stay) board_.waiters.add(index_);
+  if (!board_.was_attended.load()) board_.was_attended.store(true);
+  board_.unread.add_all(wire_.poll());
+  return board_.has_work();
+}
+
+std::size_t RankLanes::pump() {
+  const std::size_t written = pump_.write_some();
+  return written > 0 ? written : pump_.read_some();
+}
+
+bool RankLanes::stop_waiting() {
+  if (pump_.held_slots() == 0 || !(board_.waiters.load() & SharedSet::bit(index_))) return false;
+  board_.waiters.remove(index_);
+  return board_.waiters.load() == 0 && board_.has_work();
+}
+
+void RankLanes::see_to_unsent() {
+  // Other ranks may keep adding to it.
+  constexpr int kMostWrites = 64;
+  for (int writes = 0; writes < kMostWrites && board_.waiters.load() == 0; ++writes) {
+    if (pump_.write_some() == 0) break;
+  }
+  count_on_others();
+}
+
+void RankLanes::on_inbox_room() {
+  if (board_.retry_blocked()) count_on_others();
+}
+
+void RankLanes::count_on_others() {
+  if (!board_.agent_ticks.load() && board_.has_work()) wire_.wake_agent();
+}
+
+void RankLanes::before_sleep() {
+  if (board_.open.load() == 0 || board_.waiters.load() != 0) return;
+  board_.was_attended.store(false);
+  if (board_.agent_ticks.load() && !board_.wants_stand_in.exchange(true)) wire_.wake_agent();
+}
+
+}  // namespace sluice

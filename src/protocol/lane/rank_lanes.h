@@ -1,0 +1,84 @@
+// A rank's part in its machine's lanes: it puts its packets into them, and pumps while it waits.
+//
+// Every finished record must have somebody who will write it. That is a waiter if there is one, and
+// otherwise its sender. The last waiter to leave writes what is left, and one that goes to sleep
+// has the agent stand in. A rank that is stopped does none of this, so whoever leaves work to
+// another also makes sure that the agent is ticking.
+//
+// One thread at a time may use it, but for the functions that say otherwise.
+#pragma once
+
+#include "protocol/lane/lane_pump.h"
+
+namespace sluice {
+
+class RankLanes {
+ public:
+  struct Room {
+    enum class Way : std::uint8_t {
+      kLane,
+      kAgents,  // use the outbox, and call on_given_to_agent()
+      kWait,    // ask again after LaneWire::wake_senders()
+    };
+    Way way = Way::kAgents;
+    Bytes payload{};
+  };
+
+  RankLanes(const JobShape& shape, RankId self, const LaneMemory& memory, LaneWire& wire);
+
+  // Call the first before each add(), and whenever the agent has news of lanes. It returns their
+  // slots, whose sockets can be closed.
+  std::uint64_t forget_lanes_that_are_gone();
+  void add(const LaneTicket& ticket);
+
+  // As in Port. Call flush() before waiting, or returning to the program.
+  Room reserve(RankId destination, std::size_t payload_bytes);
+  void commit(const PacketHeader& header);
+  void on_given_to_agent(RankId destination) { ++route_to(destination).given_to_agent; }
+  void flush() {
+    if (std::exchange(has_committed_, false)) see_to_unsent();
+  }
+
+  // Any thread may call these three at any time. A thread that spins calls attend() again and
+  // again, and pump() if that returns true. It counts as a waiter if `will_stay`, until
+  // stop_waiting(), after which it must call see_to_unsent() if told so.
+  bool attend(bool will_stay);
+  [[nodiscard]] bool stop_waiting();
+  void before_sleep();
+
+  std::size_t pump();  // returns the bytes that it has moved
+  void see_to_unsent();
+  void on_inbox_room();
+
+  std::uint64_t packets_delivered() const { return pump_.packets_delivered(); }
+
+ private:
+  struct Route {
+    std::uint32_t given_to_agent = 0;  // it wraps
+    std::int16_t slot = -1;            // of the lane on which this rank sends
+    bool has_sent_barrier = false;
+  };
+
+  Route& route_to(RankId destination) { return routes_[shape_.node_of(destination)]; }
+  bool is_gone(int slot) const;
+  Room reserve_in(int slot, std::size_t payload_bytes);
+  void count_on_others();
+
+  const JobShape& shape_;
+  const RankId self_;
+  const NodeId node_;
+  const std::int32_t index_;
+  const LaneMemory memory_;
+  LaneBoard& board_;
+  LaneWire& wire_;
+  LanePump pump_;
+  std::vector<Route> routes_;  // by machine
+
+  int reserved_slot_ = 0;
+  std::uint64_t reserved_at_ = 0;
+  std::size_t reserved_bytes_ = 0;
+  bool has_committed_ = false;
+  std::uint64_t committed_late_ = 0;  // the slots in which it finished a record after their closing
+};
+
+}  // namespace sluice

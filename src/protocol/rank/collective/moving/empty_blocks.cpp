@@ -1,0 +1,48 @@
+#include "protocol/rank/collective/moving/empty_blocks.h"
+
+#include "protocol/rank/collective/collectives.h"
+
+namespace sluice::collective {
+namespace {
+
+using Fingerprint = std::uint64_t;
+
+class Adding final : public Reduction {
+ public:
+  Adding() : Reduction(sizeof(Fingerprint)) {}
+
+  void combine(const std::byte* left, const std::byte* right, std::byte* out,
+               std::size_t bytes) override {
+    if (bytes == 0) return;
+    Fingerprint one = 0;
+    Fingerprint other = 0;
+    std::memcpy(&one, left, sizeof one);
+    std::memcpy(&other, right, sizeof other);
+    one += other;
+    std::memcpy(out, &one, sizeof one);
+  }
+};
+
+Fingerprint fingerprint_of(int source, int destination) {
+  Fingerprint bits =
+      (static_cast<Fingerprint>(source) << 32 | static_cast<Fingerprint>(destination)) + 1;
+  for (int round = 0; round < 3; ++round) bits = (bits ^ bits >> 31) * 0x9e3779b97f4a7c15;
+  return bits ^ bits >> 31;
+}
+
+}  // namespace
+
+Step agree_on_empty_blocks(Operation& op, const Blocks& input, const Blocks& output, bool& agree) {
+  Fingerprint unmatched = 0;
+  for (int peer = 0; peer < op.size(); ++peer) {
+    if (peer == op.self()) continue;
+    if (input.partition().bytes(peer) > 0) unmatched += fingerprint_of(op.self(), peer);
+    if (output.partition().bytes(peer) > 0) unmatched -= fingerprint_of(peer, op.self());
+  }
+  const View view(reinterpret_cast<std::byte*>(&unmatched), sizeof unmatched);
+  Adding adding;
+  co_await allreduce(op, view, view, adding);
+  agree = unmatched == 0;
+}
+
+}  // namespace sluice::collective

@@ -1,0 +1,75 @@
+#include "rank/lane_access.h"
+
+#include "os/local_socket.h"
+#include "shm/broker_line.h"
+
+namespace sluice {
+
+void LaneAccess::take_news(RankLanes& lanes) {
+  Flag& has_news = attachment_.board().has_news_of_lanes;
+  if (!has_news.load() || !has_news.exchange(false) || sockets_.empty()) return;
+  forget_lanes_that_are_gone(lanes);
+  try {
+    if (!std::exchange(has_called_, true) && link::can_make_tags()) call_agent();
+    while (take_ticket(lanes)) continue;
+  } catch (const std::system_error&) {
+    // Out of descriptors, or in a network namespace apart from the agent's. The outbox will do.
+    line_ = {};
+  }
+}
+
+void LaneAccess::call_agent() {
+  line_ = os::KeptDescriptor(
+      os::connect_locally(attachment_.facts().broker_name.data(), SOCK_NONBLOCK));
+  if (!os::peer_of(line_.get()).is_own_user) {
+    throw std::system_error(EPERM, std::generic_category());
+  }
+  const shm::LineRequest request{shm::LineRequest::Kind::kWantLanes, attachment_.rank()};
+  os::checked(send(line_.get(), &request, sizeof request, MSG_NOSIGNAL), "asking for lanes");
+}
+
+bool LaneAccess::take_ticket(RankLanes& lanes) {
+  LaneTicket ticket;
+  std::vector<os::FileDescriptor> given;
+  const Bytes message = std::as_writable_bytes(std::span(&ticket, 1));
+  if (os::receive_with_descriptors(line_.get_if_intact(), message, given) != sizeof ticket) {
+    return false;
+  }
+  if (given.size() != 2) return true;  // the program has no descriptor to spare just now
+  if (epoll_.get() < 0) {
+    epoll_ = os::KeptDescriptor(std::move(given[1]));
+    polled_.store(epoll_.get());
+  }
+  forget_lanes_that_are_gone(lanes);
+  sockets_.at(ticket.slot) = os::KeptDescriptor(std::move(given[0]));
+  lanes.add(ticket);
+  return true;
+}
+
+void LaneAccess::forget_lanes_that_are_gone(RankLanes& lanes) {
+  for (std::uint64_t gone = lanes.forget_lanes_that_are_gone(); gone != 0; gone &= gone - 1) {
+    sockets_[std::countr_zero(gone)] = {};
+  }
+}
+
+void LaneAccess::shut_down() {
+  has_called_ = true;
+  polled_.store(-1);
+  line_ = {};
+  epoll_ = {};
+  for (os::KeptDescriptor& socket : sockets_) socket = {};
+}
+
+std::uint64_t LaneAccess::poll() {
+  const std::optional<std::uint64_t> slots = take_events(polled_.load());
+  if (!slots) polled_.store(-1);
+  return slots.value_or(0);
+}
+
+// Only the beginning of a visit has to be ordered before a load.
+void LaneAccess::show(LaneVisit visit) {
+  std::atomic<LaneVisit>& shown = attachment_.board().lane_visit;
+  visit == LaneVisit{} ? shown.store(visit, std::memory_order_release) : shown.store(visit);
+}
+
+}  // namespace sluice

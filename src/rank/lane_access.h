@@ -1,0 +1,46 @@
+// A rank's copies of its machine's lane sockets. RankLanes decides, and this class makes the system
+// calls. It fetches the sockets from the agent (agent/lane_exchange.h), once there are any.
+//
+// They are in the program's descriptor table. If the program closes them, each lane that this rank
+// touches is closed, and the rank uses its outbox from then on.
+#pragma once
+
+#include "protocol/lane/rank_lanes.h"
+#include "rank/attachment.h"
+#include "shm/shared_lane_wire.h"
+
+namespace sluice {
+
+// All of it needs the engine's mutex, but for poll() and wake_agent().
+class LaneAccess final : public shm::SharedLaneWire {
+ public:
+  explicit LaneAccess(const Attachment& attachment)
+      : SharedLaneWire(attachment.segment()),
+        attachment_(attachment),
+        sockets_(attachment.facts().lanes.slots) {}
+
+  void take_news(RankLanes& lanes);
+  bool can_poll() const { return polled_.load() >= 0; }  // without the mutex
+  // When the job is over, and no other thread is in a call.
+  void shut_down();
+
+ private:
+  int socket_of(int slot) const override { return sockets_[slot].get(); }
+  std::uint64_t poll() override;
+  void show_writing_to(const shm::PacketRing* ring) override { attachment_.show_writing_to(ring); }
+  void show(LaneVisit visit) override;
+  void wake_agent() override { attachment_.tell_agent(); }
+
+  void call_agent();
+  bool take_ticket(RankLanes& lanes);
+  void forget_lanes_that_are_gone(RankLanes& lanes);
+
+  const Attachment& attachment_;
+  bool has_called_ = false;
+  os::KeptDescriptor line_;
+  os::KeptDescriptor epoll_;
+  std::atomic<int> polled_ = -1;             // that, while it works
+  std::vector<os::KeptDescriptor> sockets_;  // by slot
+};
+
+}  // namespace sluice

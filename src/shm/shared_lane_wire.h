@@ -1,0 +1,40 @@
+// Joins a process's LanePump to the lanes' real sockets and to the shared memory. A rank and the
+// agent each add the little in which they differ.
+#pragma once
+
+#include "shm/segment.h"
+
+namespace sluice::shm {
+
+class SharedLaneWire : public LaneWire {
+ public:
+  explicit SharedLaneWire(const Segment& segment) : segment_(segment) {}
+
+  std::optional<std::size_t> write(int slot, ConstBytes first, ConstBytes second) final;
+  std::optional<std::size_t> read(int slot, Bytes room) final;
+  Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) final;
+  bool commit_to_inbox(const PacketHeader& header, ConstBytes payload) final;
+  void withdraw_from_inbox(const PacketHeader& header) final;
+  std::uint32_t delivered_by_agent(RankId source) const final {
+    return segment_.delivered_by_agent()[source].load();
+  }
+  PoolPressure pool_pressure() const final { return segment_.highest_pool_pressure(); }
+  bool job_is_stopped() const final { return segment_.agent().is_stopped(); }
+  void wake_senders() final;
+
+ protected:
+  // `epoll` is edge-triggered, and its data are slots. Nothing if it has been closed.
+  static std::optional<std::uint64_t> take_events(int epoll);
+
+  virtual int socket_of(int slot) const = 0;
+  // See RankBoard::writes_to.
+  virtual void show_writing_to(const PacketRing* /*ring*/) {}
+  const Segment& segment() const { return segment_; }
+
+ private:
+  const Segment& segment_;
+  PacketRing::Reservation reserved_;
+  std::uint64_t blank_seal_ = 0;
+};
+
+}  // namespace sluice::shm

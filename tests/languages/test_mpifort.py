@@ -1,0 +1,135 @@
+"""mpifort checks calls, and changes nothing. These tests suit any gfortran that SLUICE_FC names."""
+
+import os
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import buffer_kinds
+from job_test import BUILD, JobTest, sluice_run
+
+HERE = Path(__file__).parent
+MPIFORT = BUILD / "bin/mpifort"
+GFORTRAN = os.environ.get("SLUICE_FC", "gfortran")
+
+
+def run(*command, cwd):
+    return subprocess.run(
+        command, cwd=cwd, capture_output=True, text=True, errors="replace", timeout=120
+    )
+
+
+class Buffers(JobTest):
+    def outcome(self, kind, interface, level):
+        folder = Path(tempfile.mkdtemp(dir=self.scratch))
+        (folder / "kind.f90").write_text(buffer_kinds.program(kind, interface))
+        built = run(MPIFORT, f"-fc={GFORTRAN}", level, "-w", "kind.f90", cwd=folder)
+        if built.returncode != 0:
+            return (
+                "refused" if ": mpifort: in use_buffer, argument" in built.stderr else built.stderr
+            )
+        job = run(*sluice_run(folder / "a.out", ranks=1), cwd=folder)
+        if job.returncode == 0 and "all is well" in job.stdout:
+            return "right"
+        return "refused" if job.returncode != 0 and "; rebuild with" in job.stderr else job.stderr
+
+    def check(self, interface, level):
+        kinds = {
+            name: kind
+            for name, kind in {**buffer_kinds.ORDINARY, **buffer_kinds.TRAPS}.items()
+            if interface != "mpif.h" or name not in buffer_kinds.NEED_AN_INTERFACE
+        }
+        if run(GFORTRAN, "-dumpversion", cwd=self.scratch).stdout.startswith("12"):
+            del kinds["a name for a pointer to a component"]  # wrong in any statement; see the docs
+        with ThreadPoolExecutor(4) as pool:
+            outcomes = pool.map(lambda kind: self.outcome(kind, interface, level), kinds.values())
+        for name, outcome in zip(kinds, outcomes, strict=True):
+            with self.subTest(name):
+                self.assertIn(
+                    outcome, ["right", "refused"] if name in buffer_kinds.TRAPS else ["right"]
+                )
+
+    def test_no_kind_is_silently_wrong_under_mpif_h(self):
+        self.check("mpif.h", "-O2")
+
+    def test_no_kind_is_silently_wrong_under_mpif_h_without_optimising(self):
+        self.check("mpif.h", "-O0")
+
+    def test_no_kind_is_silently_wrong_under_use_mpi(self):
+        self.check("mpi", "-O2")
+
+    def test_no_kind_is_silently_wrong_under_mpi_f08(self):
+        self.check("mpi_f08", "-O1")
+
+
+class Compiling(JobTest):
+    def compile(self, text, *options, compiler=(MPIFORT, f"-fc={GFORTRAN}")):
+        (self.scratch / "code.f90").write_text(text)
+        return run(*compiler, "-c", "code.f90", *options, cwd=self.scratch)
+
+    def object_of(self, text, *options, **choices):
+        result = self.compile(text, *options, **choices)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        return (self.scratch / "code.o").read_bytes()
+
+    def test_the_object_is_the_one_that_gfortran_makes_by_itself(self):
+        row_without_mpi = "real a(1000, 3)\ndo i = 1, 1000\ncall add(a(i, :))\nend do\nend\n"
+        pointers = buffer_kinds.program(
+            buffer_kinds.ORDINARY["a section of a pointer of a derived type"], "mpi"
+        )
+        for text in row_without_mpi, pointers:
+            for level in "-O2", "-Ofast":
+                self.assertEqual(
+                    self.object_of(text, level),
+                    self.object_of(text, level, compiler=(GFORTRAN, f"-I{BUILD}/include")),
+                )
+
+    def test_a_pointer_that_another_source_points_to_a_component_is_refused_when_linking(self):
+        module = (
+            "module m\ntype point\nreal x, y\nend type\ntype grid\nreal, pointer :: p(:)\n"
+            "end type\ntype(point), target :: points(4)\nreal, target :: plain(4)\n"
+            "type(grid) mesh\ncontains\nsubroutine aim\nmesh%p => {}\nend\nend\n"
+        )
+        body = "use m\ninclude 'mpif.h'\ncall MPI_Bcast(mesh%p, 4, MPI_REAL, 0, 0, i)\nend\n"
+        (self.scratch / "main.f90").write_text(body)
+        (self.scratch / "more.f90").write_text("subroutine more\n" + body)
+        for target, option in ("plain", "-g"), ("points%x", "-g"), ("points%x", "-pipe"):
+            (self.scratch / "m.f90").write_text(module.format(target))
+            sources = "m.f90", "main.f90", "more.f90"
+            built = run(MPIFORT, f"-fc={GFORTRAN}", "-O2", option, *sources, cwd=self.scratch)
+            self.assertEqual(built.returncode == 0, target == "plain", built.stderr)
+            self.assertEqual("%p points to a component" in built.stderr, target != "plain")
+
+    def test_a_refusal_names_the_line_and_the_cure_and_leaves_no_object(self):
+        call = (
+            f"call MPI_Send(transpose(z%re), {' ' * 150} 4, MPI_REAL, 0, 0, MPI_COMM_SELF, ierror)"
+        )
+        result = self.compile(f"use mpi\ncomplex z(2, 2)\n{call}\nend\n", "-ffree-line-length-none")
+        self.assertNotEqual(result.returncode, 0)
+        self.assertRegex(
+            result.stderr, r"code.f90:3: mpifort: .*argument 1 of MPI_SEND .*put it in parentheses"
+        )
+        self.assertFalse((self.scratch / "code.o").exists())
+
+    def test_use_mpi_takes_buffers_of_several_types_under_pedantic(self):
+        calls = "".join(
+            f"call {prefix}MPI_{call.format(buffer)}, ierror)\n"
+            for call in (
+                "Bcast({}, 1, MPI_BYTE, 0, MPI_COMM_WORLD",
+                "Get_address({}, address",
+                "Buffer_attach({}, 4",
+                "Free_mem({}",
+            )
+            for prefix in ("", "P")
+            for buffer in ("steps", "speeds")
+        )
+        self.object_of(
+            f"use mpi\ninteger steps\nreal speeds(4)\ninteger(8) address\n{calls}end\n",
+            "-std=f2008",
+            "-pedantic-errors",
+            "-Werror=implicit-interface",
+        )
+
+    def test_a_folder_for_temporary_files_that_is_missing(self):
+        self.object_of("end\n", compiler=("env", "TMPDIR=/nonexistent", MPIFORT))

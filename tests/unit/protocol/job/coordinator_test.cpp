@@ -1,0 +1,86 @@
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "simulated_launch.h"
+
+namespace sluice {
+namespace {
+
+TEST(Outcome, TheFirstFailureStandsAndALostMachineHasItsOwnCode) {
+  Outcome outcome{.exit_code = 3};
+  outcome.merge(Outcome::of({.cause = "first", .blame = Blame::on_machine(2)}));
+  outcome.merge(Outcome::of({.exit_code = 9, .cause = "second"}));
+  EXPECT_EQ(outcome.cause, "first");
+  EXPECT_EQ(outcome.exit_code, 75);
+}
+
+TEST(Outcome, ALossKeepsTheProgramsCodeButIsNeverASuccess) {
+  for (const int code : {0, 3}) {
+    Outcome outcome{.exit_code = code};
+    outcome.merge(Outcome::spoilt("lost"));
+    outcome.merge({});
+    EXPECT_EQ(outcome.cause, "lost");
+    EXPECT_EQ(outcome.exit_code, std::max(code, 1));
+  }
+}
+
+// Of two machines and a spare, machine 1 falls silent as the job fails, at second 0. In the given
+// seconds, two of its pulses arrive at once.
+int second_of_restart(int heard_from, int heard_until) {
+  struct : Coordinator::Port {
+    void begin_attempt() override {}
+    void raise_alarm(const JobFailure&) override {}
+    void say(const std::string&) override {}
+    std::string host_of(KeeperId) const override { return {}; }
+  } port;
+  Coordinator front({.machines = 2, .spares = 1, .restarts = 1, .silence_limit = {}}, port, Time{});
+  for (const KeeperId keeper : {0, 1, 2}) front.on_ready(keeper);
+  front.advance(Time{});
+  front.on_ended(0, Outcome::of({.cause = "killed", .blame = Blame::on_rank()}));
+  front.on_ready(0);
+  int second = 0;
+  while (front.attempts() == 1 && ++second < 1000) {
+    const Time now = Time{} + std::chrono::seconds(second);
+    for (const KeeperId keeper : {0, 1, 1, 2}) {
+      if (keeper == 1 && (second < heard_from || second > heard_until)) continue;
+      EXPECT_EQ(front.on_heard(keeper, now), keeper != 1 || second > heard_from);
+    }
+    front.advance(now);
+  }
+  return second;
+}
+
+TEST(Coordinator, PulsesThatACutHasHeldUpDoNotPutOffTheRestart) {
+  EXPECT_EQ(second_of_restart(27, 27), 36);
+}
+
+TEST(Coordinator, AMachineThatIsBackAfterACutKeepsItsLease) {
+  EXPECT_EQ(second_of_restart(27, 100), 136);
+}
+
+// LAUNCH_SEEDS asks for more.
+TEST(SimulatedLaunch, KeepsItsPromisesUnderRandomFaults) {
+  const char* const asked = std::getenv("LAUNCH_SEEDS");
+  const unsigned seeds = asked ? std::stoul(asked) : 3000;
+  unsigned saved_by_a_spare = 0;
+  for (unsigned seed = 0; seed < seeds; ++seed) {
+    SimulatedLaunch launch(seed);
+    ASSERT_EQ(launch.run(), "") << "seed " << seed;
+    const Coordinator& front = launch.coordinator();
+    if (front.outcome().exit_code == 0 && !front.losses().empty()) ++saved_by_a_spare;
+  }
+  EXPECT_GT(saved_by_a_spare, seeds / 10);
+}
+
+TEST(SimulatedLaunch, NoticesALeaseThatIsNotKeptTo) {
+  for (const auto bug :
+       {SimulatedLaunch::Bug::kLeaseAlwaysRenewed, SimulatedLaunch::Bug::kLeaseIgnored}) {
+    unsigned seed = 0;
+    while (seed < 20'000 && SimulatedLaunch(seed, bug).run() != "two attempts ran at once") ++seed;
+    EXPECT_LT(seed, 20'000U);
+  }
+}
+
+}  // namespace
+}  // namespace sluice

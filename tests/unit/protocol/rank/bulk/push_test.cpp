@@ -1,0 +1,196 @@
+#include <gtest/gtest.h>
+
+#include <list>
+
+#include "connected_pair.h"
+#include "protocol/rank/bulk/frames.h"
+
+namespace sluice::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr BulkLimits kLimits = ConnectedPair::kWithPushes;
+constexpr std::size_t kFrame = kLimits.frame_bytes;
+
+// Every message has other bytes, and all have the same tag.
+struct Message {
+  Message(ConnectedPair& on, std::size_t bytes, RankId source = 0)
+      : pair(on), from(source), out(bytes), in(bytes) {
+    static std::size_t messages = 0;
+    ++messages;
+    for (std::size_t i = 0; i < bytes; ++i)
+      out[i] = static_cast<std::byte>((i + messages) % 251 + 1);
+    expected = out;
+  }
+  Message& start_send(SendMode mode = SendMode::kBlocking) {
+    send.mode = mode;
+    pair.ranks[from].endpoint.start(send);
+    if (send.done) std::ranges::fill(out, std::byte{});
+    return *this;
+  }
+  Message& start_receive() {
+    pair.ranks[1 - from].endpoint.start(receive);
+    return *this;
+  }
+  bool has_succeeded() const { return send.done && receive.done && in == expected; }
+
+  ConnectedPair& pair;
+  RankId from;
+  Blob out, in, expected;
+  SendRequest send{.destination = 1 - from, .data = {out.data(), out.size()}};
+  ReceiveRequest receive{.pattern = {.source = from}, .buffer = {in.data(), in.size()}};
+};
+
+class Pushes : public ::testing::Test {
+ protected:
+  Pushes() { connect(); }
+
+  void connect() {
+    for (const RankId from : {0, 1}) {
+      add(3 * kFrame, from).start_receive().start_send();
+      pair.run();
+    }
+    pair.now += kLimits.release_delay;
+    pair.run();
+    before = counters();
+  }
+
+  Message& add(std::size_t bytes, RankId from = 0) {
+    return messages.emplace_back(pair, bytes, from);
+  }
+  bool all_have_succeeded() const { return std::ranges::all_of(messages, &Message::has_succeeded); }
+  RankCounters counters() const { return pair.ranks[1].endpoint.counters(); }
+  ConnectedPair::Connection& from_0_to_1() { return pair.connections.at(1); }
+  bool no_packet_was_sent() const {
+    return pair.ranks[0].outbox.empty() && pair.ranks[1].outbox.empty();
+  }
+
+  ConnectedPair pair{kLimits};
+  std::list<Message> messages;
+  RankCounters before;
+};
+
+TEST_F(Pushes, AnExchangeTakesOneWriteEachWayAndNoPacket) {
+  for (int step = 0; step < 100; ++step, pair.now += 10ms) {
+    const std::size_t bytes = step % 2 == 0 ? kFrame : ConnectedPair::kEagerBytes;
+    for (const RankId from : {0, 1}) add(bytes, from).start_receive().start_send();
+    pair.pass_bytes();
+    ASSERT_TRUE(all_have_succeeded() && no_packet_was_sent()) << step;
+    ASSERT_TRUE(from_0_to_1().from[1].in_flight.empty()) << "a receipt had a write of its own";
+  }
+  EXPECT_LE(counters().send_copy_peak_bytes, 2 * SlotArena::kFootprint);
+}
+
+TEST_F(Pushes, AStreamInOneDirectionKeepsItsWindowOpen) {
+  for (int step = 0; step < 100; ++step) {
+    add(kFrame).start_receive().start_send();
+    pair.pass_bytes();
+    ASSERT_TRUE(all_have_succeeded() && no_packet_was_sent()) << step;
+  }
+}
+
+TEST_F(Pushes, ASynchronousSendWaitsForItsReceive) {
+  Message& message = add(kFrame).start_send(SendMode::kSynchronous);
+  pair.run();
+  EXPECT_FALSE(message.send.done);
+  EXPECT_TRUE(message.start_receive().receive.done) << "the early data was not kept";
+  pair.pass_bytes();
+  EXPECT_TRUE(message.has_succeeded());
+}
+
+TEST_F(Pushes, OrderHoldsWhicheverPathIsFaster) {
+  for (const bool packets_are_faster : {false, true}) {
+    for (const std::size_t bytes : {std::size_t{8}, kFrame, std::size_t{9}, 2 * kFrame}) {
+      add(bytes).start_receive().start_send();
+    }
+    for (int round = 0; round < 3; ++round) {
+      packets_are_faster ? pair.pass_packets() : pair.pass_bytes();
+    }
+    pair.run();
+    ASSERT_TRUE(all_have_succeeded()) << packets_are_faster;
+  }
+  EXPECT_EQ(counters().bulk_bytes_by_tcp - before.bulk_bytes_by_tcp, 6 * kFrame);
+  EXPECT_EQ(pair.dials, 2U);
+}
+
+TEST_F(Pushes, EarlyDataThatFindsNoRoomIsPulledAgain) {
+  std::array<Message*, 6> early{};
+  for (Message*& message : early) message = &add(kFrame).start_send(SendMode::kNonblocking);
+  pair.run();
+  EXPECT_EQ(counters().bytes_resent, 2 * kFrame) << "four fit the window, and two the room";
+  for (Message* message : early) message->start_receive();
+  pair.run();
+  EXPECT_TRUE(all_have_succeeded());
+  EXPECT_EQ(pair.dials, 2U);
+}
+
+TEST_F(Pushes, ADamagedByteCostsOnlyTime) {
+  for (std::size_t damaged = 0; damaged < bulk::kSealedHeaderBytes + kFrame + link::kTagBytes;
+       ++damaged) {
+    const Message& message = add(kFrame).start_receive().start_send();
+    pair.ranks[0].pump();
+    const auto in_use = std::ranges::find_if(pair.connections, [](const auto& each) {
+      return each.second.dialer == 1 && !each.second.is_reset;
+    });
+    ASSERT_NE(in_use, pair.connections.end());
+    in_use->second.from[0].in_flight.at(damaged) ^= std::byte{0x10};
+    pair.pass_bytes();
+    ASSERT_FALSE(message.receive.done) << damaged;
+    pair.run();
+    ASSERT_TRUE(message.has_succeeded()) << damaged;
+    pair.now += kLimits.longest_retry;
+    connect();
+  }
+}
+
+TEST_F(Pushes, AMessageOnASilentConnectionIsAnnouncedAndThenPulled) {
+  pair.window = 0;
+  const Message& message = add(kFrame).start_receive().start_send();
+  pair.run();
+  ASSERT_TRUE(message.send.done && !message.receive.done);
+  EXPECT_TRUE(pair.ranks[0].endpoint.status(true).has_work) << "it would look like a deadlock";
+  EXPECT_EQ(pair.ranks[0].endpoint.deadline(), pair.now + kLimits.release_delay);
+  for (const Duration wait : {kLimits.release_delay, kLimits.timeout}) {
+    pair.now += wait;
+    pair.run();
+  }
+  EXPECT_TRUE(message.has_succeeded());
+}
+
+TEST_F(Pushes, AConnectionThatIsResetUnderAPushCountsAsLost) {
+  const Message& message = add(kFrame).start_receive().start_send();
+  from_0_to_1().is_reset = true;
+  pair.run();
+  EXPECT_TRUE(message.has_succeeded());
+  EXPECT_EQ(pair.ranks[0].endpoint.counters().bulk_connections_lost, 1U);
+}
+
+TEST_F(Pushes, AFrameThatLeavesInPartsDoesNotReadItsFinishedSend) {
+  pair.window = 30;
+  const Message& message = add(kFrame).start_receive().start_send();
+  ASSERT_TRUE(message.send.done);
+  pair.run();
+  EXPECT_TRUE(message.has_succeeded());
+  EXPECT_EQ(counters().bulk_bytes_by_agent, before.bulk_bytes_by_agent);
+}
+
+TEST_F(Pushes, ACopiedSendCanBeCancelledUntilItIsMatched) {
+  for (const bool was_acknowledged : {false, true}) {
+    Message& cancelled = add(kFrame).start_send(SendMode::kNonblocking);
+    pair.run();
+    if (was_acknowledged) pair.ranks[0].endpoint.flush(1);
+    pair.run();
+    pair.ranks[0].endpoint.cancel(cancelled.send);
+    pair.run();
+    EXPECT_TRUE(cancelled.send.done && cancelled.send.cancelled);
+
+    Message& next = add(kFrame).start_receive().start_send(SendMode::kNonblocking);
+    pair.ranks[0].endpoint.cancel(next.send);
+    pair.run();
+    EXPECT_TRUE(next.has_succeeded() && !next.send.cancelled);
+  }
+}
+
+}  // namespace
+}  // namespace sluice::testing

@@ -1,0 +1,54 @@
+// A real endpoint whose packets wait until the test passes them on.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "protocol/rank/endpoint.h"
+
+namespace sluice::testing {
+
+class Side : private Port {
+ public:
+  explicit Side(RankId self, std::int32_t ranks = 2, std::size_t pool_bytes = kSmallestPool)
+      : pool_(pool_bytes), endpoint({.self = self, .ranks = ranks, .pool = pool_}, *this) {}
+
+  // These are false if there was nothing to do.
+  bool pass_to(Side& other) {
+    return pass_on([&](RankId) -> Side& { return other; });
+  }
+  template <class SideOf>
+  bool pass_on(SideOf side_of) {
+    const bool pumped = endpoint.pump();
+    const auto packets = std::exchange(sent_, {});
+    for (const auto& [header, payload] : packets)
+      side_of(header.destination).endpoint.on_packet(header, payload);
+    return pumped || !packets.empty();
+  }
+
+ private:
+  std::optional<Bytes> reserve(RankId, std::size_t bytes) override {
+    payload_.resize(bytes);
+    return payload_;
+  }
+  void commit(const PacketHeader& header) override {
+    queries += header.kind == PacketKind::kQuery;
+    sent_.emplace_back(header, payload_);
+  }
+  bool is_local(RankId) const override { return false; }
+  bool is_closed(RankId) const override { return false; }
+  void set_closed(bool) override {}
+  void raise_alert(Time) override {}
+  bool read_memory(RankId, std::uint64_t, Bytes) override { return false; }
+  Time now() const override { return {}; }
+
+  std::vector<std::byte> pool_;
+  std::vector<std::byte> payload_;
+  std::vector<std::pair<PacketHeader, std::vector<std::byte>>> sent_;
+
+ public:
+  Endpoint endpoint;
+  int queries = 0;
+};
+
+}  // namespace sluice::testing
