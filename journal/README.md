@@ -9,15 +9,20 @@ The *starting design* is the sketch on paper from which the project began.
 |---|---|
 | [admission-in-the-rank](admission-in-the-rank.md) | why the rank, not the agent, puts a message in the pool |
 | [channel-states](channel-states.md) | the states of a channel, and who may change each part of it |
+| [protocol-fine-points](protocol-fine-points.md) | the policies of grants, queries, credit and the fence, in more detail than the manual gives |
+| [idle-channels](idle-channels.md) | what a rank keeps for thousands of peers that are silent |
 | [slots-and-rings](slots-and-rings.md) | the pool's allocator, and the size of the inboxes |
 | [matching-by-tag](matching-by-tag.md) | long queues index themselves |
+| [fetching-ahead](fetching-ahead.md) | grants for a collector that goes round its senders, or takes one tag after another |
 | [polling-many-patterns](polling-many-patterns.md) | probes over any number of patterns, in bounded memory |
 | [news-with-a-tag](news-with-a-tag.md) | many pending receives past a full pool, at a linear cost |
 | [cancel-of-copies](cancel-of-copies.md) | cancelling a send that has been copied, or is in its receiver's pool |
 | [credit-end-to-end](credit-end-to-end.md) | why nothing is handed back, and how much to lend |
+| [main-job-with-lanes](main-job-with-lanes.md) | every case of the main job against the release and four peers; targets met and missed |
 | [collector-intake](collector-intake.md) | what limits the main job at scale, and which kinds of credit are still needed |
 | [quiet-recovery](quiet-recovery.md) | keeping credit out of a recovery's way, and timing it closely |
 | [fence](fence.md) | a recovery that goes on without a few frozen machines, and why some are still slow |
+| [flight-limit](flight-limit.md) | holding large data in flight to what drains in time, and what a larger limit would gain |
 | [frozen-senders](frozen-senders.md) | credit, slots and offers that a frozen machine holds |
 | [shared-flows](shared-flows.md) | keeping a busy or full rank from holding up its neighbours |
 | [a-thousand-machines](a-thousand-machines.md) | the first large run: what it showed, and what went wrong |
@@ -27,11 +32,13 @@ The *starting design* is the sketch on paper from which the project began.
 | [status](status.md) | seeing into a job with silent machines, and proving a deadlock |
 | [silence-limit](silence-limit.md) | debuggers and Ctrl-Z, and giving the cause exactly once |
 | [watchdog](watchdog.md) | a heartbeat that never waits for the program, and descriptors that the program may close |
+| [naming-a-job](naming-a-job.md) | keeping the jobs of a series apart, late names and IPv6, and check-ins at the join's port |
 | [pool-advice](pool-advice.md) | estimating the pool that would have avoided overflow |
 
 | Links | |
 |---|---|
 | [congestion](congestion.md) | how a link tells slow from dead, and when a new connection would do better |
+| [limits-of-the-verdict](limits-of-the-verdict.md) | why the failure detector's rules are frozen, and tests of open bugs that can fail |
 | [link-redial](link-redial.md) | overturned: when to dial again, and how delay is told from death |
 | [cold-start](cold-start.md) | starting on a network that is slow to open its paths |
 | [link-mac](link-mac.md) | what authenticates a frame, and what that costs |
@@ -48,6 +55,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [work-on-other-threads](work-on-other-threads.md) | floating-point modes, signals and callbacks, when the work of a call is done later |
 | [collective-algorithms](collective-algorithms.md) | which algorithm for which size |
 | [neighbourhoods-and-sides](neighbourhoods-and-sides.md) | graphs of any degree, and intercommunicators, within the same bounds |
+| [sparse-exchanges](sparse-exchanges.md) | graphs and uneven alltoalls that cost what they send |
 | [pending-collectives](pending-collectives.md) | tens of thousands of nonblocking collectives at a linear cost |
 
 | Launching | |
@@ -58,9 +66,17 @@ The *starting design* is the sketch on paper from which the project began.
 | [launcher-other-mpi](launcher-other-mpi.md) | noticing a program that uses another MPI library |
 | [fortran-layer](fortran-layer.md) | why the Fortran bindings are our own, and what gfortran lets them see |
 | [fortran-link-line](fortran-link-line.md) | why a Fortran program that CMake had built ran on MPICH |
+| [mpifort-checks](mpifort-checks.md) | why `mpifort` refuses calls that it used to mend, and what that costs |
+| [one-table-of-functions](one-table-of-functions.md) | how every name of MPICH 5 comes from one table |
+| [outside-suites](outside-suites.md) | what the suites of MPICH, mpi4py, HDF5 and OSU showed |
 | [launcher-slow-files](launcher-slow-files.md) | why the agent never waits for an `exec`, a report or a reader |
 | [launcher-crashes](launcher-crashes.md) | naming a crash during a long core dump, or below a wrapper script |
 | [launcher-signals](launcher-signals.md) | a collective checkpoint after SIGTERM or SIGUSR1 |
+| [launcher-plain-rules](launcher-plain-rules.md) | rules in place of guesses about filters, hidden libraries, nested launchers and a job's end |
+| [launcher-sessions](launcher-sessions.md) | sessions for ranks and machines, and what the terminal then needs |
+| [launcher-one-front](launcher-one-front.md) | one front, three starters and a keeper on each machine, in place of two supervisors |
+| [launcher-restarts](launcher-restarts.md) | restarts with spares, and the lease that keeps two attempts apart |
+| [launcher-fine-points](launcher-fine-points.md) | corner cases of binding, the join, output and signals, which the manual leaves out |
 | [launcher-system-library](launcher-system-library.md) | running the same program on MPICH, for comparison |
 | [pmix](pmix.md) | why a process of its own speaks PMIx for each rank |
 | [other-launchers](other-launchers.md) | running under srun and MPICH's mpiexec |
@@ -70,14 +86,24 @@ The *starting design* is the sketch on paper from which the project began.
 |---|---|
 | [benchmark-workload](benchmark-workload.md) | making the main job fair to every library |
 | [baseline](baseline.md) | the commit that later figures are held against |
+| [speed-at-the-release](speed-at-the-release.md), [scale-at-the-release](scale-at-the-release.md) | the first release's full tables, on one host and on clusters, with every target that was missed |
+| [a-hundred-thousand](a-hundred-thousand.md) | a model of an incast on up to 12,500 machines, and how far to trust it |
 | [waiting](waiting.md) | spinning, sleeping and priorities on shared cores |
+| [spinning-and-sessions](spinning-and-sessions.md) | a spin rule that cannot latch into sleep; handing a core over without a yield |
+| [slow-network-intake](slow-network-intake.md) | the main job at round trips of 3 ms, and what each kind of credit gains |
 | [lost-wake-ups](lost-wake-ups.md) | running jobs without the timers that would hide one; a counter that wrapped |
 | [rank-on-every-core](rank-on-every-core.md) | small messages when the agent has no core; binding |
 | [sharing-the-intake](sharing-the-intake.md) | a trace of the light main job; a collector and its agent side by side; couriers in an allreduce |
 | [feeders-and-fragments](feeders-and-fragments.md) | which feeders a collector invites; datagrams that are longer than the MTU |
+| [lanes](lanes.md) | sockets that a machine's ranks share; closing as the one answer to trouble; ranks that are stopped in a lane |
 | [latency](latency.md) | the cost of one message; epoll or io_uring |
+| [cheap-calls](cheap-calls.md) | the survey's cliffs: vector registers, waking the progress thread, the cost of a call, scans, datatypes and kernels |
+| [copies-in-a-machine](copies-in-a-machine.md) | two copies after all, and when a peer is hurried |
+| [gpu-buffers](gpu-buffers.md) | CUDA's memory as one more layout, noticing the driver, and naming an unreadable buffer |
+| [windows](windows.md) | one-sided communication on ordinary messages, its speed, and other people's tests |
 | [large-messages](large-messages.md) | one copy or two, and streaming between machines |
 | [connections](connections.md) | large messages from rank to rank; draining them; collectives that use them; a dial that came too early |
+| [pushes](pushes.md) | halos without round trips, and why the tags keep them below the peers' speed |
 | [rdma-reads](rdma-reads.md) | large messages through libfabric; late reads, and what closing a region or an endpoint really does |
 | [silent-paths](silent-paths.md) | why only one message waits for a path that has fallen silent; trial transfers |
 | [scale-series](scale-series.md) | what rehearsing the run on 1,000 machines found |
@@ -85,6 +111,7 @@ The *starting design* is the sketch on paper from which the project began.
 
 | Testing | |
 |---|---|
+| [other-systems](other-systems.md) | newer compilers, RHEL 8, ARM, libfabric 2, and what it costs to run programs with an RPATH |
 | [simulator](simulator.md) | programs that must finish, and the bugs that they found |
 | [fault-harness](fault-harness.md) | faults on real processes, and what the soak measures |
 | [testing-rdma](testing-rdma.md) | the verbs provider without hardware; a crash in libfabric; a check for users |
@@ -92,6 +119,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [stray-stores](stray-stores.md) | what a bad pointer in a rank can do to the shared memory |
 | [steady-tests](steady-tests.md) | forcing the conditions that tests assert, and the length of `make test` |
 | [isolated-tests](isolated-tests.md) | an agent that dialled another test's `mpiexec`, and a network for each test |
+| [reliability-runs](reliability-runs.md), [audit](audit.md), [promises-checked](promises-checked.md) | the long runs and independent checks up to `bd9037a`, and [the changelog until then](changes-before-the-release.md) |
 | [fresh-readers](fresh-readers.md) | whether a newcomer can follow the documents, and what was mended |
 | [changed-tests](changed-tests.md) | each existing test that was changed, and whether that was sound |
 

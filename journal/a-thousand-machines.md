@@ -5,7 +5,7 @@ This was the first run, with the recovery that waited for every machine. Its fig
 
 ## The model was off by five
 
-It [gives](../docs/scale-limits.md#how-far-to-trust-it) 19 ms as reported, and 78 with dearer packets and slow wake-ups. We measured 94. Its machines are all
+It [gives](a-hundred-thousand.md#how-far-to-trust-it) 19 ms as reported, and 78 with dearer packets and slow wake-ups. We measured 94. Its machines are all
 alike and never stall, while a real wave ends when the slowest of 1,000 has had its turn.
 
 | | machines | p50, ms |

@@ -46,3 +46,11 @@ used almost no processor time. It was looking up the 64 made-up host names. With
 Shared memory took Open MPI's allreduce of 8 bytes from 4,450 to 2,830 µs in the driver's trials, and its main job from 113,000 to 123,000 steps an hour.
 Sluice's ratio for that allreduce fell from about 2x, which was its target, to 1.46x. So the row had been met only because the peer was not at its best.
 A setting that fails in the search is a fault to look into, and not a setting that lost.
+
+## Later: the flood, and a floor
+
+With 4,096 ranks a step is mostly one collector's intake, which no case on one host showed. *The flood* brings that volume, 83 MB a step, from 24 even senders.
+
+A ratio against a peer does not say how much more there is to gain, so `bench/floor` runs the job with sockets and tags but no protocol. Its sketch, in commit `29d71dc8`, compared sockets for each rank, agents, and UDP.
+Only the fastest design was kept, in which waiting ranks pump four shared sockets. The clean version at first ran the flood at half the sketch's speed: GCC 12 compiles `std::ranges::copy` from `const std::byte` into a loop over
+bytes. With `memcpy` the two are level. With 8 ranks as 2 nodes the medians of three alternating runs were 1.05 million steps an hour against 1.00 for the flood, and 21.7 against 20.3 for the light job.

@@ -198,7 +198,7 @@ never committed, so they were judged from their descriptions here.
 | A2 | `grace-outstayed` expected every rank to get an error. Ranks that outstay SIGTERM's grace are killed, so it now demands the exit code 143 on every machine, not before the grace has passed | **The first version was wrong, and the new one is sound.** The documents promise the grace and then the code 143, and P6 promises errors only to survivors, of which there are none. The launchers are waited for in turn, so only the first one's time is really measured. An early end elsewhere would show only as an error before the fault. |
 | A3 | `chatter-stop-agent` stopped a launcher for good and then waited for it to exit. `chatter-long-pause-agent` stops it for 11.5 s instead | **The first version was wrong, but the new one is not as strict.** A stopped launcher cannot exit. But an agent that wakes after 11.5 s can tell its ranks itself, well within the 30 s, so the scenario no longer shows that they fail without it. `srun-stop-agent` still stops an agent for good, but under the plain load. The stop for good should come back for `chatter`, with a script that waits for every rank's error and only then wakes or kills the launcher. S9 does that. |
 | A4 | The resets of `few-descriptors-strangers` also hit the stranger, whose script took that for a closed port. They now spare its address | **The first version was wrong, and the new one is as strict.** The resets are meant for the job's links, and still hit all of them. The stranger now gets all of its nonsense through, and no assertion changed. |
-| A5 | The filter that refuses the ranks' connections also discarded its own resets, so `roaming` was too slow to reach its twelfth step within 60 s. It now lets resets pass. `firewall` still drops such connections silently | **The filter was wrong, but the failure was also a real weakness, which no scenario now shows.** A filter that is meant to refuse must let its resets through. By mistake it had tested silently dropped dials among partners that change in every step, and steps then took 10 s ([finding 13](../docs/audit.md#findings)). No promise bounds that time, and no message was wrong. But `firewall` has only 8 ranks, and 9d2d505 does not shorten the first dial to each new peer. `roaming-firewall` has since been added, and drops the dials. |
+| A5 | The filter that refuses the ranks' connections also discarded its own resets, so `roaming` was too slow to reach its twelfth step within 60 s. It now lets resets pass. `firewall` still drops such connections silently | **The filter was wrong, but the failure was also a real weakness, which no scenario now shows.** A filter that is meant to refuse must let its resets through. By mistake it had tested silently dropped dials among partners that change in every step, and steps then took 10 s ([finding 13](audit.md#findings)). No promise bounds that time, and no message was wrong. But `firewall` has only 8 ranks, and 9d2d505 does not shorten the first dial to each new peer. `roaming-firewall` has since been added, and drops the dials. |
 | A6 | The bound on a rank's descriptors guessed at 16 connections and 4 more. It is now the documented 24, and 8 for the other descriptors of the two paths | **The first version was wrong, and the new bound is the right one only for large jobs.** A rank may have 12 connections that it dialled and 12 that it answered, and the two paths open 7 other descriptors, so 20 was too few and 32 leaves one to spare. But most scenarios have 8 ranks on 4 machines. A rank then has 6 peers on other machines and needs 12 connections, so about a dozen leaked descriptors would pass. The bound should allow two connections for each such peer, up to 24; A8 does that. Nothing suggests that the runtime leaks. |
 | A7 | Random seed 8021 counted 290 descriptors in an agent. That agent had just been killed, and the rank had counted those of its new parent. It now always counts those of its first parent | **The first version was wrong, and the new one is as strict.** The process that adopts an orphan is no part of the job. The agent is still counted for as long as it lives, against the same bound. |
 | A8 | `stutter-crowd` failed twice at ef2192e, with 33 new descriptors against A6's bound of 32. A listing showed 24 connections and 9 others: A6 had missed the poll set and the event of the datagrams' thread. The bound is now those 9, and two connections for each peer on another machine, up to 24. That is one more for large jobs, and 11 fewer for 8 ranks on 4 machines | **The old bound was wrong, and the new one hides no leak, but a correct rank can exceed it.** By the code, datagrams keep 5 descriptors, the connections' path keeps 4, and the table of connections has 24 places. So 33 is right, and A6's count of 7 was not. But the bound covers only what lasts. `KeptDescriptor` holds a second copy while it moves a descriptor up, which makes 34 for a moment. In a small job, a sender also accepts a peer's new connection before it closes the lost one, so each peer that dials again adds at least one until that turn of `TcpPath::advance` ends. The progress thread can do both while the program counts. And if two calls of one peer arrive in the wrong order, `TcpSender::on_call` keeps both until the older is reset or the peer dials again. A false alarm needs nearly every connection to be open, so it should be rare, and none of this lets a leak pass. The client should count again after a short wait and record the lower number, which removes the brief cases. That is not done yet. This review read the code and ran nothing. The bound was then given room for just these cases: a third connection for each peer, and one descriptor in the middle of its move. That is 34 for large jobs, and 28 for 8 ranks on 4 machines. A second reviewer found this right, and had it tightened for 7 to 11 peers, since each direction has only 12 places. That room also lets a lasting leak of up to 7 descriptors pass in the small jobs, and of one in large jobs. |
@@ -235,7 +235,7 @@ none of the checks that they mend.
 | S4 | The advice tests' collector waits for a marker from each sender, where it waited for flags for half a second at most. No assertion changed | **Stricter.** The advised pool must now hold every message that can have been sent, however slow the senders are. |
 | S5 | In the launch tests' `overflow`, rank 0 waits for a marker from each sender instead of sleeping for a second. No assertion changed | **As strict.** The marker must also get past the full pool. |
 | S6 | The status tests' job is ready only when every rank has left the first barrier, and `free_port` claims its port against other tests. No assertion changed | **Sound.** Both are changes to the set-up. |
-| S7 | `fault/test_fence.py` held the union of both roots' fences to the limit of one name, although the roots may differ. It now holds each decision to that limit, allows two decisions at most, and demands that they explain every listed name. **This accepts a recovery in which the two roots fenced one different name each, which the old test refused** | **The old test could fail a sound job, but the new one was looser than its reason; tightened.** The roots may differ about a machine that is merely slow. They cannot differ about one that was frozen before the burst and until after the resume, since neither can have heard from it. Yet a second decision that named some link instead now passed, and such a root would have resumed without evidence. Those recoveries must now have exactly one decision, unless the frozen machine is a root, which may decide for itself when it wakes. In the test of a delayed link, each decision must name that link or its sender. The runtime passes both. That one recovery can list twice P3's 2% remains [a stated limit](../docs/audit.md#findings) (finding 12). |
+| S7 | `fault/test_fence.py` held the union of both roots' fences to the limit of one name, although the roots may differ. It now holds each decision to that limit, allows two decisions at most, and demands that they explain every listed name. **This accepts a recovery in which the two roots fenced one different name each, which the old test refused** | **The old test could fail a sound job, but the new one was looser than its reason; tightened.** The roots may differ about a machine that is merely slow. They cannot differ about one that was frozen before the burst and until after the resume, since neither can have heard from it. Yet a second decision that named some link instead now passed, and such a root would have resumed without evidence. Those recoveries must now have exactly one decision, unless the frozen machine is a root, which may decide for itself when it wakes. In the test of a delayed link, each decision must name that link or its sender. The runtime passes both. That one recovery can list twice P3's 2% remains [a stated limit](audit.md#findings) (finding 12). |
 | S8 | Mends A1. The report lists each decision apart. The audit counts the names of each against the limit, allows two decisions at most, and demands that their union is the recovery's list. Three new forgeries must be refused. The simulator compares each logged decision with the true ones, where it compared the unions | **Stricter.** Everything that the old check refused is still refused, and the checker no longer takes the report's word for the size of a fence. |
 | S9 | Mends A3. `chatter-stop-agent` is back. It wakes the launcher only when every rank of the job has exited, and the launcher must then still end in time with one cause. `chatter-long-pause-agent` stays | **Stricter.** The ranks must fail and exit while their agent is stopped, within the same 30 s. |
 | S10 | `stutter` and `stutter-crowd` demanded a fence, which needed a random freeze to fall into a recovery. After the same 10 s of random freezes, they now freeze a machine across an overflow that is certain to come, and demand a new fence within 6 s. **The demand for a fence can thus be met without any of the random freezes having caused one.** Until then each step has one more reduction | **The old demand was wrong, and the new one had a small gap; closed.** A recovery takes about a millisecond, and a frozen machine soon holds up the whole job, so few freezes meet one: in one pass, five such scenarios fenced between 1 and 8 times. The 10 s of random freezes and all checks of them are unchanged. But the status only counts fences, so naming a sound machine would have passed. The report must now have a recovery whose only decision names the frozen machine. It does not say which recovery that was. |
@@ -295,7 +295,7 @@ That reviewer made the tightenings of D1, D5, S7, S10 and V1, and two changes to
 | | Change | Verdict |
 |---|---|---|
 | H1 | The cuts of 11.5 s that must be fatal now last longer by any time for which the whole host stands still (over 0.35 s at once). These are the five tests whose names end in `cut_too_long`, `cut_while_nothing_is_sent`, `a_cut_is_fatal_although_the_links_were_idle`, and the audit's long cuts. On a host that does not stall, the kernel still ends the cut after exactly 11.5 s. The 30 s still count from its start | **The old tests were true to P6, and it was P6 that said too much; it is corrected, and one exact cut is restored.** A machine that sleeps across the limit cannot tell 9.5 s from 11.5 s, so "always fatal" cannot be kept. But the runtime also leaves out short pauses in mid-cut, where it could tell. That is a choice, and the README now names the exception. Against that promise the new tests are as strict but for one gap: they also lengthen the cut if only the test's own process was held up. So `a_cut_is_fatal_although_the_links_were_idle` again cuts for exactly 11.5 s, as the simulator does. **Later the change was undone in all of these tests,** since the fault is the runtime's. |
-| H2 | The audit's `many-patterns` polls until it finds its message, where it gave up after 8 s. **Only the 60 s for the whole job now limit it.** The unit tests of `polling_test.cpp` still limit the number of round trips, without a clock | **Too loose; restored.** The 8 s had found [a real fault](../docs/audit.md#findings), number 14, which only made polling slow, and the unit tests have no clock to see that. `many-patterns` has its 8 s again. In `make test` it has the machine to itself, and the form without a limit runs among the other tests as `many-patterns-patiently`. Only `make audit` now holds the 8 s beside other jobs. |
+| H2 | The audit's `many-patterns` polls until it finds its message, where it gave up after 8 s. **Only the 60 s for the whole job now limit it.** The unit tests of `polling_test.cpp` still limit the number of round trips, without a clock | **Too loose; restored.** The 8 s had found [a real fault](audit.md#findings), number 14, which only made polling slow, and the unit tests have no clock to see that. `many-patterns` has its 8 s again. In `make test` it has the machine to itself, and the form without a limit runs among the other tests as `many-patterns-patiently`. Only `make audit` now holds the 8 s beside other jobs. |
 | H3 | The audit judges a pause by the length that it was meant to have. A pause of 9.5 s that a late harness made 10 s long used to crash the checker, and must now be survived | **Sound.** The old checker crashed and judged nothing. A pause that overran must now be survived, which is more than P6 asks. A fatal pause is judged as before. Only a pause that overran by 2 s would be judged wrongly, and the checker would then complain of a sound job. |
 | H4 | The fault tests that wait for a failed job's processes to end know them by their start times too, as in 16 | **As strict.** A process that stays keeps its start time. One whose start was never noted raises an error, and is not taken for dead. |
 | H5 | Seven tests of `test_shortcuts.py` that count datagrams or limit the time of a step run with the machine to themselves. No assertion changed | **Sound, with a remainder.** These limits are there to show that a step does not wait for a repeat, which a quiet host shows best. Two newer tests have joined them, for the same reason. Faults of datagrams on a busy host are left to `UnderOverflow` and the audit, which still share it. |
@@ -518,3 +518,41 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | DP1 | `Middleman` in `test_join.py` knows one more fault, [a damaged first frame](bugs/damaged-call-passes-for-a-wrong-secret.md). No older test asks for it | As strict. The new branch is taken only for the new fault's name, and no assertion or limit has changed. The new test fails without the fix. |
 | DP2 | `Middleman` also knows [a damaged length](bugs/damaged-length-stalls-the-join.md). No older test asks for it | As strict. The new branch is taken only for the new fault's name, and no assertion or limit has changed. By the framing in `secure_connection.cpp`, the flipped bit adds 65,536 to the second frame's length. The change was read, and not run. |
 | RM1 | Removing a test's scratch folder passes over a file that has gone meanwhile. `launch.slurm_arrival` failed once after its 19 tests had passed, when an ending `slurmstepd` removed its own socket just then | As strict. No assertion or limit has changed. With files made to vanish just before their `unlink`, the old cleanup failed and the new one removed the whole folder. A forced permission error and a folder left with files in it still raised. The Slurm test was not run for this review. |
+
+## Changes made since bd9037a
+
+| | Change | Verdict |
+|---|---|---|
+| ST1 | `test_unruly.py` loses its three tests of a descriptor that is replaced just after its check, and its program opens 980 sockets after closing everything, and not 1,100. Reusing the library's numbers for sockets is [no longer provided for](bugs/descriptor-replaced-between-check-and-use.md). Files and eventfds still take all 1,100 | **Weaker, by a ruling.** The old tests were right, and two of the three passed. They guarded a case that is now a stated limit. A program that closes everything is still tested. |
+| WI1 | The audit's client asked for a window as its example of a call that Sluice lacks. It now asks for a partitioned send | As strict. The same error class is demanded of a call that is still refused. |
+| LA1 | `test_shortcuts.py` becomes `test_lanes.py`, since [lanes](lanes.md) replace shortcuts. Each fault of a datagram strikes the lanes' segments at the same rate. The test that short results stay with the agents gives way to one that ranks without cores have no lanes. A test of ranks that are stopped in a lane is new. `test_strangers.py` allows one UDP port, and not one for each rank | As strict. The rates are the same, and the share that must pass the agents by is the same or higher. A stranger can reach only a lane's opening, so forged records are left to the audit. |
+| LA2 | The audit's `meddle` alters, loses and resets the lanes' segments, and no longer handles datagrams. Replayed and moved records are left to `lane_record_test.cpp`. `datagrams-*` become `lanes-*`, and `fragments-*` become `feeding-crowded-*` and `lanes-clock-*`, but for the six about cutting and merging fragments. A rank may hold a descriptor for each lane | Sound, but thinner. Every datagram used to meet a trick, and now about one segment in six does. A lane closes at the first bad record, so a higher rate would test nothing more. The checks of the answers are the same. No running job meets a replayed record, but the unit test shows that a tag holds only at its position. |
+| LA3 | The simulator draws lanes in place of shortcuts, and its bound on the bytes that machines hold grows by twice the lanes' rings. Six planted bugs in lanes replace the three in shortcuts. `test_connections_are_bounded_and_follow_the_traffic` counts all TCP sockets, and so runs without lanes | As strict. The bound grows only by memory that is new, and only in seeds with lanes. P3 is checked at each write and at the drain. `hosted.py` also counts sockets, and so passes its large messages without lanes. |
+| LA4 | `scribbler.cpp` struck the boards one page into the segment, which is now read-only, so the rank only faulted. It strikes the same offsets of the writable part, not counting the lanes' spots. Seeds and assertions are unchanged | Sound. The old aim was outdated, and the same seeds still strike 1,024 bytes of the boards. No test strikes the lanes' spots. |
+| LD1 | The simulator's checker [counts a cut that heals from the last stalled frame that crosses it](bugs/long-cut-beside-a-stall-survived.md). The draws are unchanged | **Sound.** The old checker demanded a failure after a silence that was shorter than 11.5 s. The excuse needs a cut that heals, a frame that a stall held up and that was due in the cut's first heartbeat, and under 11.5 s both before and after that frame. A job that survives must still finish with the right results. One kept seed, 75849, no longer demands a failure. |
+| LD2 | The expected failures of [the verdict's limits](limits-of-the-verdict.md) are deleted | No check is lost, since each of these passed whatever happened. They were not wrong about P6, though: the promise has been narrowed, and the limits say where. `@open_bug` itself is now stricter. |
+| RU1 | `test_filters.py`, `test_misjudged.py` and `test_wrapped_signals.py` lose the tests of [guesses that rules have replaced](launcher-plain-rules.md). The class `Leftovers` tests the rules. Nested launchers below `mpiexec -pmi-port` are now expected to be refused | **Weaker, by a ruling.** We ran seven of the deleted tests on the new code. Three that used to pass now see exit code 0 after a filter has failed or been killed. In each, the wrapper's own shell collects the filter and drops its status. One sees 143 and not 0, for a monitor that a scheduler's SIGTERM kills. `Leftovers` is as strict for the rest, but no test now kills a leftover with SIGKILL or SIGHUP. We tried both, and the job fails. |
+| RU2 | Tests that played a scheduler or a suspension by signalling the launcher's process group now signal each process, since [ranks have their own sessions](launcher-sessions.md) | As strict. The same processes get the signal, and the checks are the same. |
+| RU3 | Two tests that kill the deputy now kill the last machine's agent, and not machine 1's | As strict. They kill whichever machine is the deputy. Two tests that kill machine 1 must now pass. |
+| ST2 | Every harness with `--join` names its job, and the audit's client gets its folder as its working directory, since [commands must agree](naming-a-job.md). In `test_series.py` the next job has another name, or only the scheduler's; the tests of the keyring, and of a name that stands for the commands, have gone | As strict. A machine that missed its job must still stay out of the next, with two names and with one scheduler's job. One case is no longer tested: a series under one name, across a reboot of machine 0. |
+| ST3 | `test_no_job_begins_with_a_machine_that_has_not_heard_of_its_seat` drops packets of over 95 bytes, and not 110. The word of a seat has become shorter, and passed the old filter. The greeting of 92 bytes still passes | As strict. The filter is tighter, so it makes the same fault, and the checks are the same. |
+| ST4 | `test_a_machine_that_is_lost_before_its_first_link_is_named_in_time` must pass, and also demands that the line names the lost machine. The tests of a damaged length, of a firewall that resets the roster and of a batch job of one node must pass, unchanged | Stricter. |
+| BU1 | `isendrecv.c` needs a send that waits for its receive, so its message has 400 kB and not 200, which may now be [copied](pushes.md). `subject.c` has a barrier after counting the bytes that TCP has brought, since a push does not wait for its receive. The unit tests' connection takes 2,000 bytes and not 1,000, since headers have grown. The simulator draws the limits of pushes and of the data in flight, and `bulk_fuzzer` plays half its games with pushes | As strict. The standard never promised that such a send waits. The barrier only orders the count before the message, and 2 MiB must still come by TCP. An old seed keeps its faults, but the new draws change its RDMA and its UDP between agents. So a kept seed may no longer reach its bug. |
+| RU4 | Tests that lose a machine or an agent expect exit code 75, and not 1 | Stricter, since 75 also says what kind of failure it was. |
+| RU5 | With [one front](launcher-one-front.md), the tests of Slurm's further steps are gone, and the rest allow only one step. `test_slurm_frozen.py` stops the keeper as well as the agent, and holds machine 0 back with a process that a rank has left, since it no longer writes the report. A stalled reader is now tested to lose nothing, and not to let srun end | As strict. With only the agent stopped, as in the old test, the job fails with 75 after 16 s. The expected failure for [input behind 300 MB of unread output](bugs/lent-input-waits-without-a-step.md) was deleted, and **it still fails** on the new code. That caller would also wait for ever on a plain pipe, so the case is outside and not fixed. |
+| ST5 | Six tests that were expected to fail have gone with their rulings: four of wrappers that drop their status under `srun`, one of a script that fails before its program, and one of a task that ends before it. Three others must now pass, of ranks that vanish, of an old report under PMIx and of a program's `malloc`. Under PMIx a running job has exactly one bridge for each machine, and not none, since [the agent keeps its connection](bugs/all-ranks-vanish-with-0.md) | No check is lost, since the six passed whatever happened. The rest is stricter. The count of bridges is still exact. |
+| ST6 | `requests.cpp` and `collectives_without_memory.c` also stand in for `__libc_malloc` and its kin, which [the library now calls](bugs/programs-malloc-on-our-threads.md). Otherwise no allocation of its would fail. Their checks are the same. `own_malloc.c` also exchanges messages, and excuses a call by the loader if the program's only thread waits throughout it in the call that starts the new thread | As strict. `own_malloc.c` could not fail before, and its excuse covers only the loader. |
+| RV1 | `test_stages.py` and `test_wrapped_signals.py` no longer end a wrapper's helper with SIGKILL. The launch harness sets `SLUICE_NO_MPI` for any command without `subject` | The review added this row. Their own checks are the same. The first change shows a price of the rules: a monitor that is ended with `kill -9` fails a healthy job. |
+| PO1 | `sluice run` now [sets `LD_AUDIT`](other-systems.md). So programs with an `RPATH`, or without `LD_LIBRARY_PATH`, must give right sums where they had to be refused. The tests of those refusals, and of a library of another build, now also unset that variable | As strict. The refusals are still demanded wherever MPICH can still be loaded, and right sums elsewhere. |
+| PO2 | libfabric's `test_under_another_launcher` no longer compares the handler of SIGUSR1, which the library now takes under MPICH's `mpiexec`. `test_takes_no_signals` still compares all | Sound. The library's own handler is documented, and only that signal under that launcher is left out. |
+| RU6 | The two new simulators of restarts had their models of a keeper corrected three times after a seed failed; [the journal](launcher-restarts.md) has each | Sound, going by the journal's account, since the old models were never committed. In real jobs a dead keeper's agent does fail the job at once. The model now relies on the sweeper, so it does not cover frozen ranks whose sweeper was killed too. |
+| RU7 | In `test_restarts.py`, the new test that kills all of our processes on a host first failed on the rank's detached helper, which nobody was left to end. It now kills that itself. `test_report_file.py` waits for machine 0's agent to leave, and not for the report. `processes.sleeper_with_id` leads a process group | Sound. Nothing of ours is left to end that helper, and the rank itself must still be gone before the restart. The other two changes keep their checks. |
+| CO1 | The simulator found the planted `offer_evicted_by_polling` in about one seed of 10,000, and at one commit in none of its 20,000. Where the cache of patterns is small, programs now often poll more absent tags than it holds, and 30 of 16,346 seeds find it. The simulator also draws ample credit, which its bound on held bytes counts in place of the standing credit where it is larger, and retires idle channels | The new polling is stricter. The bound is **right, but looser than needed.** The documented sum rose from 24 to 30 MiB. A machine that gives ample credit lends only half as much, but the bound still allows a whole loan beside it. |
+| CO2 | The unit tests of lending run without ample credit, which has tests of its own. Two tests of the guess from a flow's last burst went with that guess | As strict. Lending is still tested at its old limits, and the guess is no longer in the product. |
+| RV2 | A simulated rank leaves a clear-to-send within its machine unhurried at first | The review added this row. As strict. Fewer packets wake their receiver at once, and no check has changed. |
+| LD3 | `test_a_job_runs_without_automatic_cleanup` demanded exit code 0 of MPICH 5's `mpiexec` on five hosts. That launcher writes to a proxy that has left and dies of SIGPIPE: in 3 of 8 jobs with MPICH's own library, and 4 of 8 with ours. The case of five hosts now checks each rank's own output and exit code, and allows that one death of the launcher | The old test was wrong to demand 0 of that launcher, which died in 1 of our 6 runs with every rank's result right. The new one is **stricter for each rank, but looser in two ways.** It no longer demands that `mpiexec`'s stderr is empty, though it was in all 6. And its ranks inherit an ignored SIGUSR1, so they no longer rely on the library to survive that signal, as those of the case on one host still do. The job has five ranks on two hosts. The check of stderr has since been put back. |
+| LD4 | Three faults of rigs, with no check changed. The simulator aborted when a rank died in a lane inside a collective (seed 62649), and overflowed its stack under ASan (seed 1969). `requests.cpp` replaced `delete[]` but not the `new[]` that does not throw | Sound, and as strict. The simulator catches only its own exception, so a real `bad_alloc` still ends the run. Its coroutines run in the same order. The added `new[]` is counted, and can be made to fail, like the others. Both seeds pass in a release build; we did not repeat them under ASan. |
+| LA5 | The simulator's freezes in a lane skip the gaps between repeated outages | **Sound.** Without the rule, 3 of the first 700,000 seeds fail: 279928, 635616 and 643694. In each, freezes fill nearly the whole gap between two pauses, so a rank stands still for over 15 s and the job rightly fails. The rule is wider than needed, since it also skips the outages themselves, on every machine, and cuts as well as pauses. That hides no failure in those seeds. No check has changed. |
+| RV3 | `fault.large_messages.OnlyDelay.resets` failed once under ASan, with right answers but no connection counted as lost. The test is unchanged, and a sender now counts a connection that is lost under a push | The review added this row. **A fair fix.** The report missed a loss that it is documented to count, and a unit test now demands it. Nothing shows that this caused that failure, though: the test still needs a reset to meet a message by chance. Both ends may now count one loss, so three can satisfy `test_corruption`'s demand for five. |
+| LD5 | The `signals` scene of `tests/libfabric` demanded that `MPI_Init` leave every handler alone. The library now takes an unhandled SIGSEGV, to name the call with a bad buffer. The scene allows that only if the handler lies in our library and there was none before | **Sound, and as strict about libfabric.** The old test was outdated by the requirement that an unreadable buffer end the job with a line that names the rank and the call. A handler that libfabric or a provider leaves, on SIGSEGV too, lies outside our library and still fails the scene. Ours cannot hide it, since it replaces only the default action. The checks of the other signals and of the thread masks are unchanged. We read the code and did not run it. |
+| LD6 | `connections.cpp` closes and reopens every descriptor on purpose. TSan reported that as a race with the `epoll_wait` of the watcher, which now wakes every few milliseconds. That program alone suppresses reports whose access is that call. No assertion has changed | The test was wrong under TSan, and its assertions are as strict. By reading, the suppression covers every scene of that program, where it would also hide a close by the library that races with that call. |

@@ -128,7 +128,7 @@ Connections are used for such pairs all the same, since a job that leaves most c
 the agent is the limit. Once a rank had a connection, its ping-pong of 8 B took 7.7 and 8.1 µs, against 7.7 and 7.9 before.
 
 ## Connections that fall silent
-**The problem.** [The audit](../docs/audit.md#findings) ran jobs behind a filter that let a connection's handshake pass, and then
+**The problem.** [The audit](audit.md#findings) ran jobs behind a filter that let a connection's handshake pass, and then
 dropped its data or its acknowledgements. The receiver waited for 1 s, fell back to chunks, and left that peer alone for
 only 1 s at first. Then it dialled again, the handshake succeeded, and the program stood still for another second. With several peers
 for each rank, each step stalled for 4 to 15 s. `connections-silent-strict` and `connections-unacknowledged` needed over 60 s
@@ -251,7 +251,7 @@ It also needs a pipe, raises `SIGPIPE` on a connection that was reset, and leave
 6.8 million steps an hour (5.1 to 6.9) against 6.1 (6.0 to 6.9).
 
 The table is from one sitting. A cell is the median, with the worst run in brackets, and "before" is the same code without these changes.
-[The performance page](../docs/performance.md) has later figures.
+[The performance page](speed-at-the-release.md) has later figures.
 
 | case | unit | Sluice | before | `f397937` | Open MPI | MPICH | speed ratio | target | met |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -101,7 +101,7 @@ The model plays healthy jobs on one thread. A reader who looked for other things
 - A job that failed during a wait for a file's request reached no error handler.
 - `MPI_Test` yielded the core while it held the runtime's lock, which starved the file's thread: 490 ms for a write of 6 ms, with 6 ranks on 2 cores.
 
-[Other people's suites](../docs/mpi.md#mpi-io) found no wrong data, but they did find a cost. Each nonblocking call started a thread of its own, so on a busy host a 4-byte
+[Other people's suites](outside-suites.md#mpi-io) found no wrong data, but they did find a cost. Each nonblocking call started a thread of its own, so on a busy host a 4-byte
 `MPI_File_iwrite_at` and its wait took 140 to 202 µs, against ROMIO's 27 to 60, and one of MPICH's tests timed out. The thread now stays for 100 ms, and the call takes 17 to 27 µs.
 A small nonblocking collective write is still slower than it was: 173 to 363 µs against 66 to 321.
 

@@ -18,7 +18,7 @@ the copy.
 | assumed rank, as in MPICH | strides are seen. A component is a temporary, but only a temporary has a lower bound of 0 |
 
 We chose the last, and refuse a temporary that a request would write. We compared the lower bounds of 43 kinds of argument.
-[docs/mpi.md](../docs/mpi.md#array-sections) names the three that look like a temporary and are none.
+[docs/mpi.md](../docs/fortran.md#array-sections) names the three that look like a temporary and are none.
 
 The `mpi` module gives descriptors only to calls that keep their buffers. A subroutine cannot use a module that declares its own name,
 and profiling wrappers such as `subroutine mpi_send` do use that module.

@@ -1,7 +1,7 @@
 # News that says what was added
 
 **Problem.** A held sender's news said only "I have added something", and the receiver then asked again for
-every pending receive. [The audit](../docs/audit.md#findings) posted N receives and served them one at a time:
+every pending receive. [The audit](audit.md#findings) posted N receives and served them one at a time:
 N² round trips.
 
 **Options,** all but the last ruled out on paper.

@@ -1,6 +1,6 @@
 # Polling more patterns than can be remembered
 
-**Problem.** [The audit](../docs/audit.md#findings) polled 5,000 tags in turn past a full pool, and never
+**Problem.** [The audit](audit.md#findings) polled 5,000 tags in turn past a full pool, and never
 found the one message. A rank kept 256 + 2 R patterns, and each newcomer evicted one at random, answer
 and all. I had taken that for "succeeds with probability 1". It does, but the chance that an answer lasts
 through a round of N patterns is e^(-N/256): 3 in a billion for 5,000. The simulator polled at most 345

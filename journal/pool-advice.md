@@ -32,6 +32,22 @@ when a message would have been sent in another run. These were weighed, and only
   that almost always ends a timestep. The sender says so with the flag that otherwise asks for a prompt
   acknowledgement, which has no other meaning on a granted or offered message.
 
+## A channel that reopens after the timestep has ended
+
+Under load, a job of three steps that needs 2.5 MB was advised 5.8 or 9.4 MB in 15 of 24 runs. A trace of the
+collector's packets showed one order of events in all five bad runs that we looked at. The program got its last
+granted message and began the barrier before the end of that grant was read. The first messages of the next step,
+from a sender on the same machine, came before it too. So the shortage still ran, and they were added to it. Their
+sender waited, which carried the count on into the next shortage. Nothing ever forbade this order, though bd9037a
+passed 12 runs of 12. We did not look for the change that made it common.
+
+- *Forget at a collective that senders have waited.* This was in place, and is not enough, since the next step's
+  senders say so again.
+- *Begin the count again at every collective.* This was not built. It would advise too little for a collector that
+  works off one large backlog with collectives in between.
+- *Begin it again if everything that the held senders last reported has arrived.* This was chosen. The whole test
+  then passed 100 runs of 100, with 25 at once on a loaded machine.
+
 ## What remains
 
 The advice is too high for a job that has waiting senders in every step and no collectives, because its steps

@@ -87,4 +87,4 @@ for another turn. A sender that was computing then left a request unanswered unt
 ## The drain
 
 Only a rank sees its reads end. A recovery that waited for them would wait for a rank, which none does today, and a paused rank would then
-hold up the job. The reads take no slot of a pool, so the drain leaves them out, and [the protocol](../docs/protocol-details.md#what-the-drain-covers) says so.
+hold up the job. The reads take no slot of a pool, so the drain leaves them out, and [the protocol](../docs/protocol.md#what-the-drain-covers) says so.

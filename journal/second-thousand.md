@@ -1,6 +1,6 @@
 # The second run on a thousand machines
 
-[docs/scale.md](../docs/scale.md) has the figures of this run, at 269f95e. This entry has what we expected, what we tried beside the
+[The first release's page on scale](scale-at-the-release.md) has the figures of this run, at 269f95e. This entry has what we expected, what we tried beside the
 defaults, and where we were wrong. The cluster grew from 256 machines to 1,000 in three steps, and we used the waits for trials on the
 machines that were already up. Only ten minutes were left for all 1,000, which is why the old rule got two turns of the incast and one of the storm.
 

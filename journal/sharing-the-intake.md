@@ -26,7 +26,7 @@ when its reader shared a cache with the writer, and 1.3 µs when it did not.
 
 **A collector takes some of its feeders from its agent.** If every sender used a shortcut, the collector would do all of the agent's work on top of its own.
 That was hardly better than none doing so: 601 to 647 µs a step, against 506 to 603 with eight of the 21 senders. So the collector invites a share of them, and
-the two processes work side by side. Each such sender also spares its own agent the sending. [The protocol](../docs/protocol-details.md#shortcuts) has the rules.
+the two processes work side by side. Each such sender also spares its own agent the sending. The protocol has the rules.
 
 This gain needs a path that carries a whole result in one datagram, and a socket buffer of about 1 MiB, which kernels before 6.18 grant only if
 `net.core.rmem_max` has been raised. **On an Ethernet with an MTU of 1,500 bytes it does nothing.** With 16 ranks as 16 nodes, where each agent has a core,
@@ -107,4 +107,4 @@ The only peer was MPICH, bound to cores and with no rendezvous. **The host was b
 | the median recovery, 32 ranks as 4 nodes whose senders compute | ms | 2.3 (3.04) | 2.4 (2.7) | – | | | |
 
 With 16 ranks as 16 nodes the newer commit was 3% slower. The runs overlap, but an earlier, much noisier sitting pointed the same way, and the cause is not known.
-[The performance page](../docs/performance.md) has later figures.
+[The performance page](speed-at-the-release.md) has later figures.

@@ -116,7 +116,7 @@ showed bytes moving all the time. The checker could have counted those as activi
 ## A congested link
 
 A real job died behind a congested link between two racks, and five million seeds had never shown it, because a simulated
-connection had no rate and lost nothing. [The model](../docs/simulator.md#congestion) now has both. These were the choices:
+connection had no rate and lost nothing. [The model](../tests/sim/README.md#congestion) now has both. These were the choices:
 
 - **Real sizes, not a scaled network.** One of 256 flows on 20 Mbit/s gets 10 KB/s, so a backlog of 30 s is only 200 packets.
   Shrinking the rate to suit the usual tiny jobs would have made heartbeats most of the load.

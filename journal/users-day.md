@@ -1,6 +1,6 @@
 # Clocks, limits and tools that belong to the user
 
-[The audit of a user's day](../docs/audit.md#a-users-day) left four findings open, and one timeout that nobody had explained.
+[The audit of a user's day](audit.md#a-users-day) left four findings open, and one timeout that nobody had explained.
 This entry says what caused each, and what was done about it.
 
 ## A rank with a clock of its own

@@ -16,3 +16,5 @@ It would then have to pass on every signal, stop and death in both directions.
 **Cost.** None.
 
 **What failed on the way.** Nothing was built.
+
+**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.

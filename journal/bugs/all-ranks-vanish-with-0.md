@@ -52,3 +52,15 @@ But it [skips a handler that is older than ours](early-quick-exit-handler-is-ski
 That was repeated after `dlclose` of our library, with `RTLD_DEEPBIND`, `dlmopen`, `LD_BIND_NOT`, two threads that loaded and unloaded a library during `MPI_Init`, `PR_SET_MDWE`, a sealed C library, a preloaded `_exit` that looks up the next one,
 no PIE, ASan and TSan. A sound job gave its own code every time, and it gave 0 under valgrind, `gdb` and `strace`. Without `MPI_Finalize` the 0 stayed only in the cases that are open above, to which the reviewer added `dlmopen`.
 The other launchers were left to the tests. mpi4py was not at hand.
+
+**Closed by a rule.** The agent now keeps its connection in every job. Our fear that `mpiexec` would then kill survivors did not come true in any test. What is left under `srun` is a status that the tasks themselves drop,
+and is a line in the limits.
+
+We had hoped to delete the standing in for `_exit` and the tracing of a wrapper along with that. These are the launcher's exit codes with both taken out, the same in each of five runs, with Slurm 22.05:
+
+| | MPICH's `mpiexec` | Open MPI's `mpirun` | `srun --mpi=pmi2` | `srun --mpi=pmix` |
+|---|---|---|---|---|
+| all ranks of two machines call `_exit(0)` | 1 | 1 | **0** | **0** |
+| `MPI_Abort` behind `\| tee log`, on two machines | 7 | 1 | not run to its end | **0** |
+
+Both fail the job as they should while that code is there, and the second is an ordinary command line. So both stay, for the sake of `srun`.

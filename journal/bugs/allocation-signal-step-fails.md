@@ -16,3 +16,5 @@
 
 **Review.** The reproduction no longer shows the bug, and the test passes under ASan and TSan too. With one node's slurmd killed, or stopped, for 25 s, the other two nodes got SIGUSR1 meanwhile and the third
 afterwards, each exactly once. The reviewer added what is still open.
+
+**Since `bd9037a`.** Ended: [the front](../launcher-one-front.md) makes no further steps.

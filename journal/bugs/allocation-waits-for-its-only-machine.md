@@ -18,3 +18,5 @@ Slurm's to give up, after `SlurmdTimeout`.
 
 **Review.** The test passes, under ASan and TSan too, and the last one fails as expected. Three stopped machines were given up within 19 s, with a report, also with `SLURM_DEBUG` or
 `SLURM_WAIT` set. No sound job was ended by four stops of 9 s that were 0.7 s apart, by `scontrol suspend` for 27 s under a limit of 30 s, or by a stop of 22 s with the limit off.
+
+**Since `bd9037a`.** Ended: [the front](../launcher-one-front.md) makes no further steps.

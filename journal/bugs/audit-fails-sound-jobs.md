@@ -6,9 +6,9 @@
 
 The scenario wants one second in which 600 KB of long datagrams reach the collector. It passed at once in jobs of 100 steps a second or more. Beside 30 busy processes on 3 cores
 it made about 20, went on at that pace, and had at most 231 KB in any of 44 tries. Such steps are longer than the 20 ms after which a datagram is repeated, and a repeat
-[closes a one-way shortcut for a second](../../docs/protocol-details.md#shortcuts). From outside, that looks just like the bug which the check is there for, that fragments are never joined.
+closes a one-way shortcut for a second. From outside, that looks just like the bug which the check is there for, that fragments are never joined.
 
-The limit on memory covers the client's own buffers and the libraries' code, [which the audit describes](../../docs/audit.md#the-job-that-failed). We ran that job again without faults, with
+The limit on memory covers the client's own buffers and the libraries' code, [which the audit describes](../audit.md#the-job-that-failed). We ran that job again without faults, with
 a client that counted its buffers and mapped the long ones apart. Less those and the code, its ranks grew by 15 to 18 MiB in 639 steps and by 17 to 20 MiB in 3,442. That rest is a high-water mark, and includes
 what the client has touched of its 16 MiB for buffered sends.
 

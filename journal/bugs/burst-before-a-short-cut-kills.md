@@ -24,3 +24,5 @@ none at `02b6347`, and 6 with the cut's beginning left where it was.
 
 Cuts were also begun at chosen packets of a job's start. All 64 jobs with one short cut ended well, and so did 81 with a second short fault. In both builds a long cut that heals is survived if it begins before all links are up. And if
 machine 0 is cut off for good while it sends the roster, the guests that lack it wait until `--join-timeout`.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

@@ -10,3 +10,5 @@ them has room for a question and its answer. With only two machines or racks, a 
 So no rule can keep both halves of that promise.
 
 **Test.** `test_three_short_faults_leave_two_machines_no_contact_for_20_s` and the one after it in `tests/fault/test_verdict.py`, which `make test-verdict` runs, are expected to fail.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

@@ -37,3 +37,5 @@ the cost above says. The search for a static MPICH came after that review.
 
 **Review of the steady looks.** Thousands of short processes below the ranks, with and without `env -i`, among them `ldd` and `mpichversion`, raised no false alarm. A program that began after 3 s was refused. `sleep 8` took 0.27 s of
 processor time on 2 ranks and 0.66 s on 64, against 0.02 s and 0.18 s at `1c29f27`. Once a job had started, the launcher took under 5 ms in 3 s, with either library. That cost was left, since it ends with the start and prevents a wrong answer.
+
+**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.

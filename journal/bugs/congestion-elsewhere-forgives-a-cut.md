@@ -18,3 +18,5 @@ found that it ended healthy jobs after two short cuts: in 3 of 5 runs where [a d
 of the tree tells the job of an outage whenever it has put its question off, and those excused the cut.
 
 A second tester saw the expected failure show, and the two reproductions for which the fix was undone pass.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

@@ -24,3 +24,5 @@ and sees the same processes, as in a sound job in which the launchers stand the 
 one healthy one ran at `1c29f27` and fails now: `sluice run env PMI_PORT=localhost:1234 ./program`. An empty or removed `PMI_PORT`, one from outside, and `-genv` did no harm.
 
 **Review of the second part.** It was read, and the reproduction and `tests/launch/test_nested.py` were run. No new nesting was tried.
+
+**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.

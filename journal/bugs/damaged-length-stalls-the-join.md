@@ -10,3 +10,6 @@
 **Still open.** No fix has been tried. The length could be sent with its complement, as the links do, which changes the join's framing.
 
 **Test.** `test_a_damaged_length_does_not_stall_the_join` in `launch.join` is expected to fail.
+
+**Closed.** Each length but the first is followed by its complement, so two versions can still tell each other that they differ. A guest that called again after 8 s without a word was tried first.
+It failed the test, whose relay waits for machine 0 to hang up.

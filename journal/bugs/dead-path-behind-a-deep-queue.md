@@ -21,3 +21,5 @@ trains it came after 17 s, but a full queue could then end a healthy job.
 
 **Review.** Dead paths on cables of 0.5 to 10 Mbit/s that had no other traffic were told after 17 s, also with jumbo frames and behind queues of ten packets. A deep queue that
 has room only now and then was tried only by the unit test.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

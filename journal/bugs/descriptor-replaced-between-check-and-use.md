@@ -44,3 +44,12 @@ heed the time, such as `fq`, were not available to try.
 
 A third reviewer only read the argument under "Still open". It holds for every check, since `close` and a receive go by the number alone. It does not show that no fix is possible: the private table would be one.
 It also leaves out that the library could stand in for `close`, `dup2` and their like, and refuse its own numbers. That would miss bare system calls, and every program that loads the library with `dlopen`. So the bug is rightly listed as open.
+
+**Closed by a rule.** POSIX does not let a program reuse descriptors that a library still owns, and `closefrom(3)` after `MPI_Init` kills or hangs MPICH 4 and 5 and
+Open MPI 4 and 5. Meanwhile every job paid for the check: its `fcntl` was 43% of the main job's system calls. So the check before each use has gone, and with it the guard on sends and the three tests of the race.
+What stays is free. The numbers are high, a path is given up at its first `EBADF` or `ENOTSOCK`, and a watcher that loses its epoll set wakes the rank, so an idle path is given up within a second too.
+The mark is still checked before a `close`, on the lines to the agent, and before libfabric is entered, since the provider's own descriptors have low numbers.
+`test_a_message_costs_no_check_of_a_descriptor` counts the calls.
+
+**The watchdog's standard error** was a fault of the same family. Its private table held a copy, so `pclose` of a pipe that had been standard error during `MPI_Init` never returned.
+It now keeps that descriptor only if it is the pipe of `sluice run`. Otherwise it borrows the program's for the one line that it may have to print.

@@ -16,3 +16,5 @@ four dials a second on each link would draw a cut of 9.5 s out beyond the limit,
 `make test-verdict` runs, is expected to fail.
 
 **Review.** Only read, since nothing was changed. Smaller jobs without UDP ran on: 12 machines on 500 kbit/s behind 1.6 s each way, twice.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

@@ -19,3 +19,5 @@ fatal whatever the machine did in between. A failed machine waits 10.9 s for its
 **Review.** The reproduction passes. A tester took a machine's power, and then paused or cut off the root or a leaf for
 9.4 s across the deadline. With the default grace all survivors were told within 29.1 s. But with `--grace 1` the
 launcher left 2 s after the verdict, and the machines beyond the cut were told after up to 42 s.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

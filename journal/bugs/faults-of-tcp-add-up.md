@@ -19,3 +19,5 @@ after 31 s. Probing for the end of the fault was tried too, and broke the bound 
 
 **Review.** Two overlapping faults of TCP were survived beside congestion, with and without UDP, and so was one that overlaps a pause. A fault of TCP and one of long packets ended the job
 after 16.9 s in 4 of 4 runs, in either order, as they did before.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

@@ -22,3 +22,5 @@ sleeps delays it by 40 ms.
 
 **Review.** The reviewer reran the original reproduction, which no longer shows the bug, and the test. The fix had [failed
 healthy jobs with many monitors, or with an inherited pipe](monitors-fail-healthy-job.md).
+
+**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.

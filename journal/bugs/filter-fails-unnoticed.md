@@ -39,3 +39,5 @@ documented: in each a `cat` had failed, for a missing file or for a closed pipe 
 
 A third review, of the background filters, ran 14 wrappers with named pipes, coprocesses, `head`, `dd`, `timeout` and traps. `gzip` and `xz` on a full disk were caught. No sound wrapper that collected its own filter failed.
 Three that killed a filter or let it time out, and left it for the launcher to collect, got exit code 1 by the older rule.
+
+**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.

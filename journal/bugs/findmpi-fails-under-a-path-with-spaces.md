@@ -6,7 +6,7 @@
 
 **Cause.** The wrappers printed `"-I/a b/include"`, and FindMPI knows only `-I"/a b/include"`.
 
-**Fix.** The quotes follow `-I`, `-L` and `-Wl,`. That still lost `-B`, and with it [what `mpifort` does about gfortran](../../docs/mpi.md#what-mpifort-does-about-gfortran), without
+**Fix.** The quotes follow `-I`, `-L` and `-Wl,`. That still lost `-B`, and with it [what `mpifort` does about gfortran](../../docs/fortran.md#gfortrans-traps), without
 an error. FindMPI keeps an option with spaces only in the form `-f"..."`, quotes and all, and splits it at semicolons. So `-B` is the middle item of such a list. The two outer items have the
 quotes, and are given to `-L` as names of folders, which a compilation ignores.
 

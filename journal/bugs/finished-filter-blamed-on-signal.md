@@ -26,3 +26,5 @@ signals one process after another. Before Linux 6.15, so is one that left within
 
 A second review, of the pidfd, also ran with the kernel's answer refused as before Linux 6.15. Both ways, a `head` that had left was forgiven, and a `gzip` that the signal killed gave 138, even in a script
 that then exited with 0. A `gzip` behind a `cat` that ignored the signal went unseen, since [the wrapper collected it](filter-fails-unnoticed.md).
+
+**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.

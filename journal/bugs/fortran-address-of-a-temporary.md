@@ -11,7 +11,7 @@ it would describe freed memory.
 
 **Test.** `languages.fortran.Sections.the_address_of_a_temporary_is_refused`.
 
-**Cost.** The [few arrays that look like a copy](../../docs/mpi.md#array-sections) are refused here too.
+**Cost.** The [few arrays that look like a copy](../../docs/fortran.md#array-sections) are refused here too.
 
 **Review.** The reproduction passes. Of about 35 arrays that begin at or below 0, as variables, components and dummy arguments, only
 pointer and allocatable dummy arguments of assumed rank were refused. That is the cost above, and those calls did work before.

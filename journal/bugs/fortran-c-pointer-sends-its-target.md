@@ -9,7 +9,7 @@ error. Under `use mpi`, `1c29f27` and MPICH deliver the pointer. Under `mpi_f08`
 **Cause.** For an argument of assumed rank, gfortran 12 puts the pointer's value where its address belongs. The nonblocking calls
 of our `mpi` module have such arguments.
 
-**Fix.** [`mpifort` gives such a call an interface that takes addresses](../../docs/mpi.md#what-mpifort-does-about-gfortran), also under
+**Fix.** [`mpifort` gives such a call an interface that takes addresses](../../docs/fortran.md#gfortrans-traps), also under
 FindMPI. Under `mpi_f08`, a program that means the memory behind the pointer has always worked, although it is not legal, and must not change
 in silence. So there the call is mended only if [its count and datatype are those of an address](fortran-c-pointer-changes-its-meaning.md), and is refused otherwise.
 

@@ -44,7 +44,7 @@ and `mpifort` neither mends nor refuses a call on `r`. The gaps are lost for a d
 
 It still reaches two kinds of direct call of MPI too. Refusing them would strike calls that are right, which the intermediate code cannot tell from them:
 
-- A call that [cannot be edited](../../docs/mpi.md#what-mpifort-does-about-gfortran). Loops, long lines and OpenMP's lines were mended. No fix has been tried for a renamed call, for `%VAL` and its kin, or for an argument of the wrong type or rank.
+- A call that [cannot be edited](../../docs/fortran.md#gfortrans-traps). Loops, long lines and OpenMP's lines were mended. No fix has been tried for a renamed call, for `%VAL` and its kin, or for an argument of the wrong type or rank.
 - `shots(order(k))%p(2:)` where `shots` is a polymorphic pointer. With an associate name for that element, the compiler copies the section before the library's function sees it, and would copy nothing back. So that edit is dropped.
   The element is not moved either if its subscripts contain a string, since the script reads no strings.
 

@@ -12,7 +12,7 @@ and says to rebuild. That holds for `mpi_f08`, also if built against MPICH, and 
 **Test.** `languages.fortran.Sections.temporaries_and_overruns_are_refused`, and the cases with `from%y` in the generated tests beside it.
 
 **Cost.** A few rare arrays that begin at 0 are refused although they would work. So is any whole array that begins at 0, if the
-compiler is older than gfortran 12. [docs/mpi.md](../../docs/mpi.md#array-sections) says what to pass instead.
+compiler is older than gfortran 12. [docs/mpi.md](../../docs/fortran.md#array-sections) says what to pass instead.
 
 **What failed on the way.** Two declarations avoid the copy, and gfortran 12 miscompiles both: see [the journal](../fortran-layer.md).
 

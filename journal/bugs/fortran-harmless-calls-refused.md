@@ -18,7 +18,7 @@ but a constant 1.
 
 **Fix.** It reads the names that the linker gets, which differ for module procedures and internal ones, and skips strings. The other calls are now made
 right, so that nothing need be known of their counts. The library [copies what is sent from the stack](fortran-implicit-interface-loses-section.md),
-and the calls on associate names, C pointers and bound types [get another interface](../../docs/mpi.md#what-mpifort-does-about-gfortran). A call
+and the calls on associate names, C pointers and bound types [get another interface](../../docs/fortran.md#gfortrans-traps). A call
 that does not compile gets none, as in MPICH's module, if a trial call with integers shows that it is not `mpi_f08`'s.
 
 **Still open** for calls that can go wrong, but need not:

@@ -18,7 +18,7 @@ gfortran 12 fills that copy wrongly from such a pointer, for any subroutine and 
   are not watched.
 - A nonblocking call that sends up to 64 KiB from the stack sends a copy. That serves any binary, and any procedure that passes its
   argument on. It holds for messages, collectives and files.
-- [A script before the compiler](../../docs/mpi.md#what-mpifort-does-about-gfortran) refuses any other request whose buffer is always a copy
+- [A script before the compiler](../../docs/fortran.md#gfortrans-traps) refuses any other request whose buffer is always a copy
   on the stack, and moves other copies to the heap. For a component of constant size that takes `-fmax-stack-var-size`, which the script
   uses only if a second reading shows that no local variable becomes static.
 - The script is chosen by an option, so builds that take only our options get it too. FindMPI keeps no option but those that begin with

@@ -9,7 +9,7 @@
 an argument of assumed rank, and a later one passes that of another variable without a descriptor. The compiler gives the second
 call the first one's length, by an expression that names the other procedure's argument. It does so without MPI too.
 
-**Fix.** `mpifort` [gives a call on such strings an interface that takes addresses](../../docs/mpi.md#what-mpifort-does-about-gfortran),
+**Fix.** `mpifort` [gives a call on such strings an interface that takes addresses](../../docs/fortran.md#gfortrans-traps),
 under `mpi_f08` too. A strided section of them keeps its descriptor, which it needs.
 
 **Test.** `languages.fortran.Sections.strings_of_deferred_length_in_a_class`.

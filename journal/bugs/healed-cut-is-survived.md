@@ -9,3 +9,5 @@ before the job's links are up. The job goes on, where P6 demands that it fail.
 **Still open.** Each case has a twin of short faults that must be survived. A job that outlives a long cut loses nothing, and a cut that lasts is still fatal, so the doubt goes to the job.
 
 **Test.** `test_both_ends_pause_during_a_long_cut` and the one after it in `tests/fault/test_verdict.py`, which `make test-verdict` runs, are expected to fail.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

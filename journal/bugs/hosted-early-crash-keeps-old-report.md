@@ -24,3 +24,6 @@ that fails first. Without a wrapper the earlier report always went. It stayed in
 
 **Review of that rule.** Under MPICH's `mpiexec`, tools failed before the job's program, after it, beside it and six at once. The job succeeded each time, and its report stayed. The earlier report went when the wrapper failed 2 s after
 its program, and stayed when a tool succeeded. The first cost is real: a launch that only forgives a failed tool exits with 0, and the report is gone. A file server with another clock was not tried.
+
+**Closed by a rule.** A report now has its job's name and the time of its start, and `%j` gives each job a file of its own. So one that stays, as when none of our code runs, does not pass for another job's.
+Under PMIx a wrapped program's sentinel now removes it too. At first that also removed the new report when a tool failed after the job. A program that finds its task already claimed therefore starts no sentinel.

@@ -18,3 +18,5 @@ looks just the same, and its job could use up the host's memory or disk.
 
 **Review.** The test passes, under ASan and TSan too, and the one after it fails as expected. With no further step, a job wrote 450 MB to a reader that was 20 s late, and left its input
 unread. Every line arrived, the input was left whole, and `sluice run` took 272 MB.
+
+**Since `bd9037a`.** Ended: [the front](../launcher-one-front.md) makes no further steps.

@@ -13,9 +13,11 @@ its pong passed for a late answer. In 966562 the cut split a frame, whose rest c
 life if those that come with it say that the peer has heard nothing since. The
 pong to a link's first ping is no answer. A frame that stood still for 2.5 s has not come in steadily.
 
-**Still open** for seeds 1067190, 3108848 and 4419853, where the late frame comes alone. It looks just like one that slipped through a gap between two short cuts, which must be survived. A cut that lasts is still fatal.
+**The checker was wrong** in seeds 1067190, 3108848 and 4419853, where the late frame comes alone. The machine was not out of reach for 11.5 s there. The checker now counts a cut that heals from the last
+stalled frame that crosses it. Our first try excused only frames from before the cut, and left 3108848 failing: its stall begins 0.04 ms after the cut. So a frame counts if it was due within one heartbeat
+(250 ms) of the cut's start, when its sender cannot yet have missed anything. Of the eleven other seeds that the tests keep for long cuts and stalls, the rule also excuses 75849, and no other. A cut that lasts is still fatal.
 
-**Test.** The tests named `a_long_cut_...` in `fault.verdict.Simulated`. `a_long_cut_is_fatal_although_a_frame_comes_late` is expected to fail.
+**Test.** The tests named `a_long_cut_...` in `fault.verdict.Simulated`. `a_cut_counts_from_the_last_frame_that_crosses_it` has the three seeds.
 
 **What failed on the way.** For a while the simulator drew no stalls beside such a cut, which left the other promises unchecked in those jobs. And counting only spells of under 10.5 s as
 short ended a healthy job in seed 1465711, since a paused neighbour's kernel is dialled only once a second. Distrusting late frames once a link had had to ask cured

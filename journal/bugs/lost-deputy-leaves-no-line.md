@@ -16,3 +16,5 @@ Another machine cannot tell an agent that has spoken and left from one that has 
 **Cost.** If machine 1's agent is paused during that call, or the ranks could not make it in time, the line may come twice.
 
 **Review.** Under `srun`, all three agents of six ranks were killed, with the limit off and at 60 s, and then only the last two at 10 s. Each job printed exactly one line. A pause of 8.5 s of the first agent, long enough for its ranks to call the deputy, did no harm and printed nothing.
+
+**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.

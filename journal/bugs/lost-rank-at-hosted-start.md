@@ -37,3 +37,5 @@ ended](live-task-counted-as-ended.md), and [a sentinel that outlived an `execv`]
 independent tasks that have the library and never call `MPI_Init`, one that exits with 1 now has the others killed.
 
 **Review of the telling of the code.** It was read, and its test was run. Programs that unloaded the library by `dlclose` or had forked children exited with their own codes. No older kernel was tried.
+
+**Made a limit.** One machine without the program's mount kept all others idle for 30 minutes. The wait is now 5 minutes, and the recipe for `srun` has `--kill-on-bad-exit`, which ends such a job at once.

@@ -25,3 +25,5 @@ waiting.
 a filter that slept for 2 s on a named pipe, and for work that computed for 3 s. Nothing was found.
 
 A second reviewer left monitors behind in a Slurm allocation, which gave 0. A slow filter was still waited for there.
+
+**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.

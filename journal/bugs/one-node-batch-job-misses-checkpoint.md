@@ -16,3 +16,5 @@ So did `srun -N1 -n1 sluice run`, without `--batch`.
 
 **What failed on the way.** Such a job was run as a step, as it is from salloc's shell. Both kinds of `scancel` then gave the checkpoint. But jobs that work now failed, since a step inherits no descriptors: `./prog <(zcat in.gz)` found no file, and so
 did a write to `3> file`. A loop of many short jobs would also use up the allocation's steps. Using a step only where no further descriptor is open would mend the first of these but not the second, and has not been tried.
+
+**Closed.** See [naming-a-job](../naming-a-job.md).

@@ -24,3 +24,5 @@ Fewer pings would cure that, but behind a deep queue that others fill they would
 A second tester's jobs of 4 to 24 machines ran on behind such queues of up to 4 s each way, also beside a flood or a cut of 9.3 s. Behind 4.8 and 6 s they ended, in 4 of
 4 runs, as they did before the fix. A path that drops long packets was still found in time with 30% of loss or a limit on dials. With 50 or 60% of loss its error came
 after 30 s in 5 of 7 runs, and in none of 7 at `100b113`.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

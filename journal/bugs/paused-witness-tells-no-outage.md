@@ -26,3 +26,5 @@ A second review, of the telling by a kernel's answer: the fourth case now runs o
 
 - The root is stopped in place of the leaf, until 1.7 s or more after the first cut has healed (9 of 9 runs). By reading, the news waits in the root, and an outage is dated by when its news arrives.
 - The leaf's stop begins over a second before the first cut (7 of 8 runs), even if it ends before that heals. By reading, the root takes the whole silence for that pause.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

@@ -11,3 +11,6 @@ provoked, but an allocator without a lock would corrupt its heap. jemalloc, tcma
 local data, and so does the runtime of exceptions. No option of our link reaches those calls. No fix was tried.
 
 **Test.** `test_its_malloc_is_called_only_on_its_own_thread` in `mpi.ProgramsAllocator`, which is expected to fail.
+
+**Closed.** Our hidden `operator new` calls `__libc_malloc`. The test now also moves small and large messages while the program computes, and counts no call. What other libraries allocate on our threads is theirs.
+Under `LD_AUDIT` the loader takes each new thread's variables from `malloc`, which made six calls. Whoever starts a thread now waits for that, so a program of one thread cannot be in its allocator then.

@@ -19,3 +19,5 @@ it waits 10.9 s. A machine that comes back later finds its dials refused, and fa
 were only delay without congestion, and a cut of 32 s was fatal. But a child that refused TCP for 30 s as the job ended
 was left behind under a limit of 60 s, and exited with 1. Without UDP, so was one that refused it for 7 s, as a cut of
 its parent of 7 s was ending. Both are [fixed since](refusal-at-the-end-ignores-limit.md).
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

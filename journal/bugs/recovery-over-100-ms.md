@@ -20,7 +20,7 @@ host's own clock 21 were, and their time went as follows.
 
 Such a recovery takes 2 ms of processor time from each agent, which includes the data that it reads and relays meanwhile. With 33 agents on a
 core that alone makes 69 ms, and the ranks want the same cores. With 50 nodes on those cores the median fell from 86 to 46 ms, and 1 of 75 was over. In the incast
-none of 60 was over. With a core for each of 1,000 [simulated machines](../../docs/scale-limits.md), an incast's recovery takes 15 to 17 ms.
+none of 60 was over. With a core for each of 1,000 [simulated machines](../a-hundred-thousand.md), an incast's recovery takes 15 to 17 ms.
 
 - **No wake-up was lost.** Of 49,530 records in those 21 recoveries, none lay for over 2 ms while its receiver slept.
 - **Nothing waited for a retransmission,** for the same reason. The trace does show such waits. With 0.5% of TCP's packets dropped, records lay for up to 43 ms, the incast's median rose

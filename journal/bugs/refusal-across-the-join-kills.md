@@ -11,3 +11,5 @@ kernel before then, but during the start only a handshake ends a run of refusals
 **Still open.** No fix has been tried. A dial that is accepted could end the run, as it does on a link that is up.
 
 **Test.** `test_a_firewall_resets_the_roster_just_after_a_keep_alive`, which `make test-verdict` runs, is expected to fail.
+
+**Closed** in that way, with one line. The test is unchanged, and must pass.

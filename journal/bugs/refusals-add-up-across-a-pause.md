@@ -18,3 +18,5 @@
 **Review.** The reproduction passes, and so do its variants with two machines, with the child as the one that pauses, and with pauses of 14 to 29 s under a raised limit or none. In about 30 more jobs an agent was killed or refused for good
 while the dialer paused up to four times: under load, before `MPI_Init`, around `MPI_Finalize`, without UDP and with the limit off. The recording check found no broken promise, so each error came within 30 s. A refusal of 12 s was still fatal, also just after a pause.
 The unit test passes under ASan.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

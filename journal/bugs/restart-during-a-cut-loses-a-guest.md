@@ -21,3 +21,5 @@ That takes both faults within one join, and loses no work.
 **Review.** The reproduction passes. So did restarts after SIGTERM and SIGINT, one with machine 0 cut off, and six restarts within one cut. Filters that refuse the calls did no harm, but [one that kills did](keyring-calls-kill-the-launch.md).
 Sound jobs leave no key. A running job of two machines on one host held three. 260 kills of machine 0 in the join took 191 of the 200 keys that a user may have, and 40 jobs then ran all the same.
 That user's other programs [could then find no room for theirs](notes-use-up-the-key-quota.md).
+
+**Closed.** See [naming-a-job](../naming-a-job.md).

@@ -35,3 +35,5 @@ So the user has to say which job is meant, with `--job-name`. Demanding that of 
 
 A second reviewer went through the longer form, and agrees with the three twins of the table. A launch that cannot find its program could join all the same and fail the job for everyone, but that refuses its twin, and leaves the rest of its row. The
 reboot was a fourth row, and had no true twin, since the other guests and machine 0 itself see that the job has begun. It was shown to mix, and the reviewer has narrowed it and written the paragraph above, which nobody else has checked.
+
+**Closed.** See [naming-a-job](../naming-a-job.md).

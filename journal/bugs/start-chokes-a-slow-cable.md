@@ -43,3 +43,5 @@ After a cut of 8 s they caught up within 2 s. `sluice status` answered throughou
 on one machine, with `--local-nodes`, or under our `mpiexec` or MPICH's. Nor did it appear in joined jobs of four and seven machines, even with a late join, with ranks that came after `--join-timeout`, or with a cut and a pause of 7 s once the links were up.
 Three machines under MPICH's `mpiexec` were silent too, also when one rank was 20 s late. With one machine's long packets dropped, the line came at 15 s and at 30 s, the second time without the limit of 20 s.
 Once they passed again, the job started and printed no such line in the next 33 s. It ended likewise with `--local-nodes`. The new test fails without the change. A start that is held up under another launcher was not tried.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

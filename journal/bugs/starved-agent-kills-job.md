@@ -21,3 +21,5 @@ stopped or dead agent only after 20 s, and not 11.
 **What failed on the way.** Nothing was tried and dropped.
 
 **Review.** The change was read, and its tests were run. No other kind of starvation was tried.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

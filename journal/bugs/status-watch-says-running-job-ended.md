@@ -20,3 +20,5 @@ line, and the watch goes on.
 
 **Review.** The reproduction and the test pass. Watches of a job of one machine, with `--join` and without, ended with the job and exited with 0. No
 other fault of the network was tried.
+
+**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.

@@ -23,3 +23,5 @@ of it only afterwards.
 **Review.** The reproduction and the tests pass, with [the later change](late-interrupt-hides-lost-filter.md) to the same code. Each variant got SIGUSR1 on one node and SIGTERM on two.
 Monitors that took 2 s to leave, freed 200 MB, read a pipe, ran beside a pipeline or were stopped by an exit trap all gave 0. A signal to every process
 still gave 138 or 143 when it killed a filter or a wrapper, also during the wait at the end. Nothing was found.
+
+**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.

@@ -13,3 +13,5 @@ sees the same records at the same readings, but the other root has decided first
 or each gets half of the 2%, which below 100 machines leaves one of them nothing. Neither was built, since both would slow real recoveries for the sake of a report.
 
 **Test.** `fault.verdict.Simulated.a_recovery_names_one_fence_under_congestion`, which is expected to fail.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

@@ -16,3 +16,5 @@ at 10 Mbit/s, or 12 KB at 60 Mbit/s with jumbo frames, that rule ended healthy j
 
 Once the rule was undone, the second tester's jobs behind a policer ran on, in 4 of 4 runs, and the reproduction showed this bug again. A limit of 300 packets a second of
 any kind, in bursts of 20, hid the dead path too.
+
+**Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

@@ -1,0 +1,159 @@
+# The promises, and what checks each
+
+These are the promises that could be seen to break, as the project's brief and documents made them at `1c29f27`. A row keeps its id and its
+wording even where the code falls short of it. Add new rows at the end of a table.
+
+A test is named as ctest knows it, or by the beginning that several share: `ctest --preset release -R '^launch.join'` runs one. The results are those of `3375105`, in the release build, on one busy host of 32 cores.
+All ctest tests on this page passed in one run of CI there, except `launch.slurm_ending` (see D53). [Other checks](#other-checks-of-that-commit) were made beside it.
+
+- **Kept** means that the tests passed, and that no [known issue](../docs/known-issues.md) breaks the row. It is no proof.
+- **Broken** names the open bugs that break it. Each bug's entry names a test that is expected to fail. The row's other tests passed.
+- **Not checked** means that nothing was run.
+
+## The brief
+
+| Id | Promise | Tests | Result |
+|---|---|---|---|
+| B1 | Every message that is sent is delivered exactly once and whole, across any number of recoveries. | `fault.processes.OnlyDelay.no_fault`, `fault.network.OnlyDelay.cuts`, `e2e.requests.RandomRequests` | **Broken** for some Fortran array sections: [fortran-polymorphic-array-loses-its-extension](bugs/fortran-polymorphic-array-loses-its-extension.md), [fortran-compiler-hides-the-fault](bugs/fortran-compiler-hides-the-fault.md), [fortran-implicit-interface-loses-section](bugs/fortran-implicit-interface-loses-section.md), [fortran-transposed-temporary](bugs/fortran-transposed-temporary.md), and for [C pointers](bugs/fortran-c-pointer-sends-its-target.md). Otherwise kept |
+| B2 | A message goes to the receive that matches it. | `fault.processes.OnlyDelay.no_fault`, `e2e.overflow.FullPool.small_pool_on_local_nodes` | Kept |
+| B3 | Messages arrive in send order for each sender, tag and group. | as B2 | Kept |
+| B4 | An overflow is never an error, only a delay. | `e2e.overflow.FullPool.small_pool_on_local_nodes`, `e2e.overflow.Memory.on_local_nodes` | Kept |
+| B5 | Each recovery on 1,000 machines completes in under 100 ms. | `make test-100-ms`, as 1,000 nodes of one host | **Broken**: [recovery-over-100-ms](bugs/recovery-over-100-ms.md). Not measured again for this page |
+| B6 | Barrier, broadcast, reduce and allgather give every process identical results. | `mpi.collective_movement`, `mpi.reduction_bits` | Kept |
+| B7 | Those results equal those of a run with no overflow. | `e2e.timesteps.SameBits` | Kept |
+| B8 | Receive pools are fixed (64 MB in the users' job). | `e2e.overflow.Memory.on_local_nodes` | Kept |
+| B9 | A send blocks rather than exceed its limit on unacknowledged copies. | as B8 | Kept |
+| B10 | If a process crashes, every survivor's pending calls fail with a job-fatal error within 30 s. | `fault.processes.Fatal.rank_killed`, `fault.processes.Fatal.agent_killed`, `launch.stages`, `fault.verdict.ToldLate.the_only_witness_of_a_death_pauses_three_times` | **Broken** as a job starts under another launcher: [lost-rank-at-hosted-start](bugs/lost-rank-at-hosted-start.md), and for a survivor that has faults of its own: [error-late-after-own-pauses](bugs/error-late-after-own-pauses.md) |
+| B11 | The same holds if a process stays unreachable past 10 s. | `fault.processes.Fatal.rank_stopped_too_long`, `fault.network.Fatal.cut_too_long`, `fault.verdict.ToldLate` | **Broken**: [lost-before-links-on-another-network](bugs/lost-before-links-on-another-network.md), [dead-path-behind-a-deep-queue](bugs/dead-path-behind-a-deep-queue.md), [udp-rate-limit-hides-dead-path](bugs/udp-rate-limit-hides-dead-path.md), [congestion-elsewhere-forgives-a-cut](bugs/congestion-elsewhere-forgives-a-cut.md), [long-cut-beside-a-stall-survived](bugs/long-cut-beside-a-stall-survived.md), [sparse-pings-excuse-a-one-way-cut](bugs/sparse-pings-excuse-a-one-way-cut.md), [machine-zero-lost-in-the-join](bugs/machine-zero-lost-in-the-join.md), [agents-pause-hides-a-long-stop](bugs/agents-pause-hides-a-long-stop.md), [healed-cut-is-survived](bugs/healed-cut-is-survived.md), [error-late-after-own-pauses](bugs/error-late-after-own-pauses.md) |
+| B12 | No process ever returns a partial or wrong result, even in a job that fails. | `fault.processes.Fatal.rank_killed`, `mpi.collectives_after_errors`, `mpi.CollectiveLeftovers`, `launch.series` | **Broken**: [series-of-equal-commands-mixes](bugs/series-of-equal-commands-mixes.md), [clean-wrapper-runs-mpich-binary-alone](bugs/clean-wrapper-runs-mpich-binary-alone.md), [container-hides-a-nested-launcher](bugs/container-hides-a-nested-launcher.md), [fortran-no-underscoring-loses-in-place](bugs/fortran-no-underscoring-loses-in-place.md), [fortran-aint-add-truncates-in-mpich-binaries](bugs/fortran-aint-add-truncates-in-mpich-binaries.md), and those of B1 |
+| B13 | Pauses shorter than 10 s only cause delay. | `fault.processes.OnlyDelay.agent_stopped`, `fault.network.OnlyDelay.cuts`, `fault.verdict.ShortFaults`, `fault.verdict.Simulated` | **Broken**: [burst-before-a-short-cut-kills](bugs/burst-before-a-short-cut-kills.md), [paused-witness-tells-no-outage](bugs/paused-witness-tells-no-outage.md), [faults-of-tcp-add-up](bugs/faults-of-tcp-add-up.md), [chain-of-short-faults-kills](bugs/chain-of-short-faults-kills.md), [judges-cut-joins-two-short-faults](bugs/judges-cut-joins-two-short-faults.md), [refusals-add-up-across-a-pause](bugs/refusals-add-up-across-a-pause.md), [refusal-across-the-join-kills](bugs/refusal-across-the-join-kills.md), [starved-agent-kills-job](bugs/starved-agent-kills-job.md) |
+| B14 | At an overflow every process stops sending, a tree-shaped fan-in confirms the drain, and a fan-out resumes the job. | `e2e.overflow.StalledRecovery`, `e2e.connections.BesideARecovery`, in which ranks see the stop and the resume for themselves; `unit`, for the tree | Kept with `--recovery strict`. By default, see P3 |
+| B15 | An incast of 8 KB messages from 3,000 senders, in a job of 4,096 processes on 512 nodes, keeps B1 to B4. | `e2e.overflow.Incast` has 3,000 senders on 64 nodes, and `e2e.timesteps.Scale` has 4,096 ranks on 512. Both are in `make test` | Kept, as nodes of one host |
+| B16 | A second overflow during a recovery starts no endless storm of recoveries. | `e2e.overflow.Recoveries.second_overflow_during_a_recovery` | Kept |
+
+## The README
+
+| Id | Promise | Tests | Result |
+|---|---|---|---|
+| P1 | Every message arrives exactly once, whole, and in MPI's order, which also holds across tags for wildcards and among pending receives. | as B1 and B2 | As B1 |
+| P2 | A correct program finishes with any pool (from 16 KiB) and any order of receives; a blocking send of up to 64 KiB whose copy fits does not wait for its receiver. | `e2e.progress.Progress`, `mpi.blocking.nodes_small_pool`, `e2e.requests.Requests.cancel_send_beyond_the_limit_too_late` | **Broken**: [wait-after-late-cancel-of-long-send](bugs/wait-after-late-cancel-of-long-send.md) |
+| P3 | A recovery stops and drains the whole job but for 2% of the machines or one, which it names, and every recovery is timed and reported. | `fault.fence.GoesOn.without_a_leaf`, `fault.fence.Waits.for_one_machine_more_than_it_may_fence`, `e2e.overflow.StalledRecovery` | **Broken** in what the report names on a slow network: [two-fences-on-a-slow-network](bugs/two-fences-on-a-slow-network.md) |
+| P4 | The order in which a reduction combines depends only on the ranks in the group. | `mpi.reduction_bits`, `e2e.timesteps.SameBits` | Kept |
+| P5 | A rank has a fixed pool and send limit, and all its other memory is the itemised sum of memory.md. | `e2e.overflow.Memory.on_local_nodes`, `audit.promises.Promises.corners` | **Broken** with `--bulk libfabric`: [stranger-on-the-fabric](bugs/stranger-on-the-fabric.md). Otherwise kept |
+| P6 | After a death, or a stop or cut of 11.5 s, every survivor's calls fail within 30 s of the fault; up to 9.5 s is only a delay. | as B10, B11 and B13 | As those rows |
+| P7 | Without the secret nobody can join the job, or inject or alter a message. | `fault.strangers`, `launch.join`, `fault.network.OnlyDelay.corruption`, `fault.shortcuts.OnTheNetwork.a_stranger_sends_garbage_replays_and_forgeries` | Kept |
+
+## The other documents
+
+| Id | Promise | Tests | Result |
+|---|---|---|---|
+| D1 | A probe reports the message that the next such receive gets, and a matched probe takes it, also past a full pool. ([protocol.md](../docs/protocol.md)) | `e2e.held_calls.HeldCalls.matched_probes`, `e2e.overflow.FullPool.small_pool_on_local_nodes` | Kept |
+| D2 | Receives and collectives complete while the pool and the send limit are full of other messages. ([protocol.md](../docs/protocol.md)) | `e2e.overflow.FullPool.small_pool_on_local_nodes`, `e2e.held_calls.HeldCalls.user_reductions` | Kept |
+| D3 | `MPI_Ssend` does not return before its receive has matched. ([protocol.md](../docs/protocol.md)) | `mpi.requests`, for `MPI_Issend`; `fault.processes.Fatal.rank_killed`, in which a rank waits in `MPI_Ssend` throughout | Kept |
+| D4 | `MPI_Init` and `MPI_Finalize` succeed only once all ranks have called them, and a rank serves its backlog until then. ([protocol.md](../docs/protocol.md), Stages) | `launch.stages`, `fault.processes.Fatal.rank_killed_in_finalize` | Kept |
+| D5 | Every reduction computes the binary tree over aligned blocks of ranks, for any root, length, pool and placement. ([collectives.md](../docs/collectives.md)) | `mpi.reduction_bits`, which has scans and reduce-scatters too | Kept |
+| D6 | No sender starves at a collector that receives or probes from any source. ([protocol-details.md](protocol-fine-points.md)) | `e2e.progress.Progress.no_sender_starves`, `audit.promises.Promises.corners`; `unit`, for a slow sender and for several tags | Kept |
+| D7 | A send can be cancelled until it is matched, and `MPI_Test_cancelled` tells the truth. ([mpi.md](../docs/mpi.md)) | `mpi.requests`, `e2e.held_calls.HeldCalls.cancel_sends`, `e2e.requests.RandomRequests` | Kept. For the wait after a cancel that comes too late, see P2 |
+| D8 | Predefined reductions ignore the program's floating-point modes, and leave them as they were. ([collectives.md](../docs/collectives.md)) | `mpi.reduction_float_modes` | Kept |
+| D9 | Ranks that disagree about a collective's size get an error, or wait; none gets a wrong result. ([collectives.md](../docs/collectives.md)) | `mpi.UnequalLengths`, `mpi.collectives_after_errors` | Kept |
+| D10 | The functions in mpi.md's table work at all four thread levels, and a program built for MPICH 4.0 runs unchanged. ([mpi.md](../docs/mpi.md)) | the programs of `tests/mpi/`, each also built against MPICH. One for each level: `mpi.blocking`, `mpi.requests`, `mpi.serialized_threads`, `mpi.threads`. Also `mpi.Interface`, `e2e.timesteps.BuiltAgainstMpich`, `outside.hdf5` | **Broken**: [fortran-aint-add-truncates-in-mpich-binaries](bugs/fortran-aint-add-truncates-in-mpich-binaries.md), [fortran-no-underscoring-loses-in-place](bugs/fortran-no-underscoring-loses-in-place.md), [fortran-harmless-calls-refused](bugs/fortran-harmless-calls-refused.md), [fortran-c-pointer-changes-its-meaning](bugs/fortran-c-pointer-changes-its-meaning.md), [programs-openssl-started-too-early](bugs/programs-openssl-started-too-early.md), [openssl-crashes-without-memory](bugs/openssl-crashes-without-memory.md), [init-hangs-beside-a-constructor](bugs/init-hangs-beside-a-constructor.md), [programs-malloc-on-our-threads](bugs/programs-malloc-on-our-threads.md), and those of B1. No test tries every function at every level |
+| D11 | An unsupported function or a bad argument gives its error class through the handler. ([mpi.md](../docs/mpi.md)) | `mpi.errors`, `mpi.collective_errors`, `mpi.Interface` | Kept |
+| D12 | After a failure every pending and later call that communicates fails with `MPI_ERR_OTHER` and "job-fatal error: ", `MPI_Finalize` and `MPI_PROC_NULL` included. ([mpi.md](../docs/mpi.md), Errors) | `mpi.Endings`, `fault.processes.Fatal.rank_killed` | Kept |
+| D13 | Local calls such as `MPI_Comm_rank` go on working after a failure. ([mpi.md](../docs/mpi.md), Errors) | `mpi.Files` | Kept |
+| D14 | With the default handler, a survivor exits. ([mpi.md](../docs/mpi.md), Errors) | `fault.processes.Fatal.default_handler_ends_every_process` | Kept |
+| D15 | `sluice run` exits with 0 only if every rank did, and does so after a sound job. ([launching.md](../docs/launching.md)) | `launch.ending` | **Broken** after `exec`, beside a helper's orphan: [adopted-strangers-are-killed](bugs/adopted-strangers-are-killed.md). So it is beside a daemon on a named pipe: [monitors-fail-healthy-job](bugs/monitors-fail-healthy-job.md), and if a filter or monitor leaves near a signal: [finished-filter-blamed-on-signal](bugs/finished-filter-blamed-on-signal.md), [stopped-monitor-blamed-on-signal](bugs/stopped-monitor-blamed-on-signal.md). Otherwise kept |
+| D16 | After a failure it exits with `MPI_Abort`'s code, the failed rank's (128 plus a signal), or else 1. ([launching.md](../docs/launching.md)) | `launch.ending` | Kept |
+| D17 | After a job-fatal error each `sluice run` prints one line with the cause. ([launching.md](../docs/launching.md)) | `launch.ending`, `launch.silence_limit` | Kept |
+| D18 | It then waits at most the grace (10 s), and kills all that is left. ([launching.md](../docs/launching.md)) | `launch.ending` | Kept for the ranks and their children. `sluice run` itself [may stay for 10.9 s](../docs/launching.md#how-a-job-ends), to tell a neighbour that is out of reach |
+| D19 | The line names a rank that has crashed or been stopped, unless a cut or congestion keeps the news away. ([launching.md](../docs/launching.md), [limits.md](../docs/limits.md)) | `fault.processes.Fatal.rank_killed`, `fault.processes.Fatal.rank_stopped_too_long` | Kept |
+| D20 | A machine may be restarted until the job begins, and never after. ([launching.md](../docs/launching.md)) | `launch.join`, `launch.series`, `fault.network.Fatal.restarted_machine_cannot_rejoin` | **Broken** if machine 0 is restarted in a container during a cut: [restart-during-a-cut-loses-a-guest](bugs/restart-during-a-cut-loses-a-guest.md). Otherwise kept |
+| D21 | A deadlock is announced only if it is real. ([operating.md](../docs/operating.md)) | `status.deadlock.MerelySlow` | Kept |
+| D22 | Machine 0 writes a report whose ending, sums and peaks are true, with no unconfirmed recovery after a sound job. ([launching.md](../docs/launching.md)) | `launch.report`, `audit.promises.Promises.corners` | Kept for the ending, sums and peaks. For the machines that it names as fenced, see P3, and for the one that it blames for a stall, [cut-parent-blames-a-sound-child](bugs/cut-parent-blames-a-sound-child.md) |
+| D23 | A real deadlock is announced after 5 s, and `--on-deadlock abort` ends the job. ([operating.md](../docs/operating.md)) | `status.deadlock.Deadlock`; `make test-figures` times the notice | Kept |
+| D24 | A recovery's reported time is never too low. ([protocol-details.md](protocol-fine-points.md)) | `programs.stopwatch`, `e2e.overflow.StalledRecovery` | Kept |
+| D25 | A recovery waits for no rank, and may go on without a frozen machine after 25 ms; `--recovery strict` fences nothing. ([protocol.md](../docs/protocol.md)) | `fault.fence.GoesOn.without_a_leaf`, `fault.fence.Waits.for_one_machine_under_the_strict_rule`, `e2e.connections.BesideARecovery`; `make test-figures`, for the 25 ms | Kept |
+| D26 | The pool that the report advises avoids the overflow. ([operating.md](../docs/operating.md)) | `e2e.advice`, `status.report.Report.the_suggested_pool_avoids_overflow` | Kept |
+| D27 | An agent's memory is a bounded sum, under 64 MiB in practice. ([memory.md](../docs/memory.md), [scale.md](scale-at-the-release.md)) | `e2e.overflow.Memory.on_local_nodes`, `audit.promises.Promises.corners` | Kept |
+| D28 | A rank needs about 120 MiB of address space and 4.2 MiB for each local rank, at most 6 threads and 33 more descriptors. ([limits.md](../docs/limits.md), [threads.md](../docs/threads.md)) | `e2e.footprint`. No rank in it has all its connections and its shortcuts at once | Kept, since [a fix](bugs/direct-paths-take-address-space.md) |
+| D29 | A rank that waits for long uses under 1% of a core. (README) | `e2e.progress.Idle` | Kept |
+| D30 | What a rank has written, also collectively, is in the file once its `MPI_File_sync` has returned, whatever fails later. ([mpi.md](../docs/mpi.md), Files) | `mpi.Files`, `files.saving` | Kept. No disk loses power in these tests |
+| D31 | After a failure, a blocking independent write in nonatomic mode still works. ([mpi.md](../docs/mpi.md), Files) | `mpi.Files` | Kept |
+| D32 | A write touches only the bytes that the program wrote. ([mpi.md](../docs/mpi.md), Files) | `files.random.nodes_small_pool`, `files.saving.no_hint_makes_a_write_touch_its_gaps` | Kept |
+| D33 | A collective file call that fails on one rank fails on all, with the class in mpi.md's table. ([mpi.md](../docs/mpi.md), Files) | `mpi.files`, `files.saving`, `files.names.ranks_that_get_different_files_fail` | Kept |
+| D34 | A slow file system is only delay, and a rank that waits for a file lock gets the job-fatal error. ([mpi.md](../docs/mpi.md), Files) | `mpi.files`, `fault.file_locks`, `launch.slow_files`, `status.deadlock.MerelySlow.a_nonblocking_write_waits_for_the_disk` | Kept |
+| D35 | Computing outside MPI for any time is no failure. ([architecture.md](../docs/architecture.md)) | `fault.processes.OnlyDelay.rank_computes` | Kept |
+| D36 | Resets, loss and corruption of packets are only delay. ([links.md](../docs/links.md), [reliability.md](reliability-runs.md)) | `fault.network.OnlyDelay.resets`, `fault.network.OnlyDelay.loss`, `fault.network.OnlyDelay.corruption`, `launch.join` | **Broken** during the join: [damaged-length-stalls-the-join](bugs/damaged-length-stalls-the-join.md), [refusal-across-the-join-kills](bugs/refusal-across-the-join-kills.md) |
+| D37 | Duplication and reordering of packets are only delay. ([reliability.md](reliability-runs.md)) | `fault.network.OnlyDelay.duplication`, `fault.network.OnlyDelay.reordering` | Kept |
+| D38 | Congestion is only delay, however long it lasts; it neither hides a failure nor makes a short fault fatal. ([simulator.md](../tests/sim/README.md), [links.md](../docs/links.md)) | `fault.congestion`, and the longer cases of `make test-verdict` | **Broken**. It can end a job: [dials-fill-a-deep-queue](bugs/dials-fill-a-deep-queue.md), [flood-without-udp-kills](bugs/flood-without-udp-kills.md), [own-queue-for-udp-kills](bugs/own-queue-for-udp-kills.md), [start-chokes-a-slow-cable](bugs/start-chokes-a-slow-cable.md). It can hide a failure: [dead-path-behind-a-deep-queue](bugs/dead-path-behind-a-deep-queue.md), [congestion-elsewhere-forgives-a-cut](bugs/congestion-elsewhere-forgives-a-cut.md) |
+| D39 | The job works where UDP is blocked. ([links.md](../docs/links.md)) | `fault.shortcuts.OnTheNetwork.a_firewall_blocks_them_from_the_start`, `fault.congestion.OnlyDelay.congestion_without_datagrams` | **Broken** under severe congestion: [dials-fill-a-deep-queue](bugs/dials-fill-a-deep-queue.md), [flood-without-udp-kills](bugs/flood-without-udp-kills.md) |
+| D40 | A path that answers but carries no data is given up after 16.9 s. ([links.md](../docs/links.md)) | `fault.congestion.NoDataPasses`, `fault.network.Fatal.long_packets_dropped_for_good`, `fault.verdict.ToldLate`. They hold it to the 30 s of B11 | **Broken**: [dead-path-behind-a-deep-queue](bugs/dead-path-behind-a-deep-queue.md), [udp-rate-limit-hides-dead-path](bugs/udp-rate-limit-hides-dead-path.md). A path that passes no TCP at all [has 20 s](bugs/faults-of-tcp-add-up.md) |
+| D41 | With a core for each rank, small messages go from rank to rank by UDP and large ones by TCP, and nothing rests on either path. ([protocol.md](../docs/protocol.md), [large-messages.md](../docs/large-messages.md)) | `fault.shortcuts.OnTheNetwork.a_calm_network_carries_nearly_every_sum`, `e2e.connections.Connections`, and those of D39 | Kept |
+| D42 | `--silence-limit` moves both limits. ([operating.md](../docs/operating.md)) | `launch.silence_limit`, `fault.verdict.RaisedLimit` | **Broken** with `off`: [raised-limit-ignored-at-the-end](bugs/raised-limit-ignored-at-the-end.md). Otherwise kept |
+| D43 | SIGTERM reaches the ranks on all machines, MPI works during the grace, and the exit code is the ranks' own. ([launching.md](../docs/launching.md)) | `launch.signals` | **Broken** with `--library system` behind a filter: [dead-filter-kills-program-elsewhere](bugs/dead-filter-kills-program-elsewhere.md). So it is in an allocation that allows no further step: [allocation-signal-step-fails](bugs/allocation-signal-step-fails.md). A batch job of one machine can lose its grace: [one-node-batch-job-misses-checkpoint](bugs/one-node-batch-job-misses-checkpoint.md). A signal can miss a wrapped program: [signals-miss-pid-namespace](bugs/signals-miss-pid-namespace.md), [namesake-taken-for-program](bugs/namesake-taken-for-program.md). Otherwise kept |
+| D44 | Ctrl-C or SIGHUP fails the job at once; SIGUSR1 and SIGUSR2 are passed on. ([launching.md](../docs/launching.md)) | `launch.ending`, `launch.signals` | Kept, except for the wrapped programs that signals miss: see D43 |
+| D45 | A rank or an agent that dies while the job starts is noticed as soon as it would be later. ([launching.md](../docs/launching.md)) | `launch.stages`, `launch.cold_network` | Kept under `sluice run`. For a machine that is lost, see B11, and for other launchers, D53 |
+| D46 | A machine with another version or other settings is refused, and told how it differs. ([launching.md](../docs/launching.md)) | `launch.join`, `launch.series`; `unit`, for the version | Kept |
+| D47 | Output arrives in whole lines of up to 1 MiB, and lost output makes the exit code 1. ([launching.md](../docs/launching.md)) | `launch.output` | **Broken** for output that a wrapper's filter loses: [filter-fails-unnoticed](bugs/filter-fails-unnoticed.md). Work in the background can be cut short in silence: [fifo-filter-killed-at-success](bugs/fifo-filter-killed-at-success.md). Otherwise kept |
+| D48 | `sluice status` and the metrics tell the truth, as of a second or two ago. ([operating.md](../docs/operating.md)) | `status.status.Status`, `status.report.Metrics`; `make test-figures`, for the age | **Broken** behind a firewall that rejects: [status-watch-says-running-job-ended](bugs/status-watch-says-running-job-ended.md). Otherwise kept |
+| D49 | The secret never travels and no rank sees it; nothing recorded from one job is of use in another. ([security.md](../docs/security.md)) | `fault.strangers`, `launch.join`, `launch.command_line`, `launch.hydra` | Kept |
+| D50 | Strangers cannot lock a peer out, stop the job, or use more than 256 sockets of an agent. ([security.md](../docs/security.md)) | `fault.strangers`, `launch.crowds`; `unit`, for the bound | **Broken** with `--bulk libfabric`: [stranger-on-the-fabric](bugs/stranger-on-the-fabric.md). |
+| D51 | A stray store into the shared memory ends in an error or does no harm, unless it hits a message's data. ([threads.md](../docs/threads.md)) | `launch.stray_stores` | Kept |
+| D52 | A program that closes every descriptor, or forks, goes on working. ([threads.md](../docs/threads.md), [large-messages.md](../docs/large-messages.md)) | `launch.unruly`, `e2e.connections.Connections` | Kept |
+| D53 | The same promises hold under Slurm and other launchers, and with `--bulk libfabric`. ([other-launchers.md](../docs/other-launchers.md), [rdma.md](../docs/rdma.md)) | `launch.slurm`, `launch.hydra`, `launch.open_mpirun`, `launch.hydra_ending`, `fault.hosted`, `libfabric.libfabric.MainJob`, `libfabric.libfabric.Processes`, `libfabric.libfabric.OnTheNetwork` | **Broken**: [stranger-on-the-fabric](bugs/stranger-on-the-fabric.md), [all-ranks-vanish-with-0](bugs/all-ranks-vanish-with-0.md), [hosted-early-crash-keeps-old-report](bugs/hosted-early-crash-keeps-old-report.md), [lost-rank-at-hosted-start](bugs/lost-rank-at-hosted-start.md), [lost-deputy-leaves-no-line](bugs/lost-deputy-leaves-no-line.md), [paused-first-agent-blames-a-sound-rank](bugs/paused-first-agent-blames-a-sound-rank.md), [lost-agents-ranks-miss-the-30-s](bugs/lost-agents-ranks-miss-the-30-s.md), [stopped-agent-outlives-its-ranks](bugs/stopped-agent-outlives-its-ranks.md), [sentinel-outlives-exec](bugs/sentinel-outlives-exec.md), [recipe-breaks-large-static-tls](bugs/recipe-breaks-large-static-tls.md), [container-hides-a-nested-launcher](bugs/container-hides-a-nested-launcher.md), [second-program-without-a-pmix-folder](bugs/second-program-without-a-pmix-folder.md), [dead-filter-kills-program-elsewhere](bugs/dead-filter-kills-program-elsewhere.md), [lent-input-waits-without-a-step](bugs/lent-input-waits-without-a-step.md), [allocation-waits-for-its-only-machine](bugs/allocation-waits-for-its-only-machine.md). One case of `launch.slurm_ending` failed at that commit: a wrapped program printed to a dead filter, and the job failed with exit code 0. The test had met the second of those bugs, and has since been [changed](changed-tests.md) so that it does not. Not checked on RDMA hardware |
+| D54 | A program built for another MPI is refused, and not run as separate jobs. ([launching.md](../docs/launching.md)) | `launch.other_mpi` | **Broken**: [clean-wrapper-runs-mpich-binary-alone](bugs/clean-wrapper-runs-mpich-binary-alone.md) |
+
+## Where a document promises less than the brief
+
+These exceptions were in the documents at `1c29f27`. A result of "kept" above does not cover them.
+
+| Rows | Exception | Tests | Now |
+|---|---|---|---|
+| B5 | On 1,000 virtual machines 7% of the recoveries took over 100 ms, and the longest 140 ms. A recovery also waits for a stalled collector, or for more than 2% of the machines. | `fault.fence.Waits` | It stands: [recovery-over-100-ms](bugs/recovery-over-100-ms.md) |
+| B14 | A recovery may go on without 2% of the machines or one, and does not drain datagrams, RDMA reads or data behind a full window. | `fault.fence.GoesOn.without_a_leaf`, `e2e.connections.BesideARecovery` | It stands |
+| B4 | A program that relies on more buffering than pool and send limit blocks for ever. | `status.deadlock.Deadlock.too_little_buffering_is_said_once_and_ends_nothing` | It stands, as MPI allows |
+| B8 | `MPI_Sendrecv_replace` and `MPI_Isendrecv_replace` take a buffer as large as their message, and libfabric 40 KiB for each peer. | `make test-figures` | It [stands](../docs/memory.md). Replacing 200 MiB took 207 MiB more, of which under 8 stayed, and each peer took 39 to 40 KiB |
+| B11, B13 | The limit is 10.9 s, not 10. Only 9.5 s is sure to be a delay, and only 11.5 s sure to be fatal. | as B11 and B13 | It stands |
+| B13 | Short faults add up if they overlap, or if two cuts are less than 50 to 300 ms apart (0.5 s after long packets were dropped). | `fault.verdict.ShortFaults` | It stands [for one machine or path](../docs/limits.md#failure), and for a chain that allows no contact for 20 s or no long packet for 16.9 s |
+| B13 | Three overlapping pauses can be fatal if a link needs a handshake meanwhile. | `fault.verdict.ShortFaults`, for two pauses | It stands for such a chain |
+| B13 | A process that gets no turn for 10 s, under overload or a CPU quota, counts as stopped. | `launch.starved` | It stands only for an agent that gets none for 20 s: [starved-agent-kills-job](bugs/starved-agent-kills-job.md) |
+| B11 | A machine does not count its own pauses, so a cut of 11.5 s may be survived. A cut off the trees may last 1 to 2 s more. | `fault.verdict.ToldLate`, for the pauses | It stands for a cut that heals, and now also [for the machine's own cuts and under congestion](../docs/limits.md#failure) |
+| B11 | A path that passes pings but no data is found late under congestion: 20 s after its last sign, at worst after five minutes. | `fault.verdict.ToldLate` | It stands if that path's own queue stays full, or if it is slow and blocks UDP: [dead-path-behind-a-deep-queue](bugs/dead-path-behind-a-deep-queue.md) |
+| B11 | While the job starts, a machine that is frozen, cut off or without power is noticed only at `--join-timeout` (60 s, and 1 s for every 4 machines). | `fault.verdict.ToldLate` | It stands for [machine 0 during the join](bugs/machine-zero-lost-in-the-join.md). After that it does only until all links are up, and only if they use another network than the join or machine 0 is short of descriptors: [lost-before-links-on-another-network](bugs/lost-before-links-on-another-network.md) |
+| B10, B11 | Under Slurm or `mpiexec`, a rank that is lost before `MPI_Init` is noticed only at the join's timeout; and the launcher may kill survivors before they are told. | `launch.hydra_arrival`, `launch.hydra_start` | It stands in part: [lost-rank-at-hosted-start](bugs/lost-rank-at-hosted-start.md) |
+| B12 | A write that a death cuts short stays half done, even in atomic mode, and others may read it. A stray store into a message in shared memory goes unnoticed. | `files.locks.a_dead_ranks_half_write_is_not_read` | In atomic mode the job's other ranks no longer read it. The rest stands |
+
+## Other checks of that commit
+
+These were made on `3375105` by someone who wrote none of the fixes, with programs that are not in this repository. No failure was rerun to make it pass.
+
+| Check | Result |
+|---|---|
+| 128 jobs with chosen faults, each machine a process in a network namespace. What every rank sent and got was recorded, and held against the rows above | All kept their promises, with 250 faults, 1.8 million messages and 5,003 recoveries |
+| 500 such jobs with random faults | 499 kept them, with 1,384 faults, 5.4 million messages and 24,111 recoveries in all. In the other the check was wrong: it resumed an agent that was to stay stopped, and still expected an error |
+| 103 reproductions of the bugs that were open at `1c29f27` | None showed its bug |
+| The 14 of those that concern when a job counts as failed, twice more | 27 of 28 runs passed. In one, three overlapping pauses of 7 s ended the job, and a machine reported that it had been stopped for 11.3 s. The overloaded host probably made the test resume it late, but that is not proven. 24 later runs that timed the pauses all passed |
+| Small programs for D9, D11, D28, D29, D33, D34, D44, D47 to D52, and D54 | They found the bug in D28, and no other. They tried a slow lock but no slow disk for D34, no metrics for D48, and no replay for D49 |
+
+The recorded jobs were run once more on `4a02e8a`, which undid two fixes, again by someone who wrote none of them and with nothing rerun. They were the 128 with chosen faults, and 200 with random faults
+from fresh seeds (950000 to 950199). All 328 kept their promises, with 779 faults, 4,920,853 messages and 13,466 recoveries.
+
+The checks below were made on `fa38f54`, again by someone who wrote none of the fixes.
+
+| Check | Result |
+|---|---|
+| The 128 recorded jobs with chosen faults, and 100 with random faults (seeds 980000 to 980099) | All kept their promises, with 526 faults, 3,708,213 messages and 9,630 recoveries |
+| The 322 ctest tests on this page, without the four of B15 | All passed |
+| The 21 ordinary tests that only `make test-verdict` runs | 20 passed. The start over 250 kbit/s did not finish: [start-chokes-a-slow-cable](bugs/start-chokes-a-slow-cable.md) |
+| The tests of the open bugs, with `TEST_OPEN_BUGS=fail`, without that of B5 and one whose bug was fixed meanwhile | Each other bug showed in at least one of its tests |
+| `make test-figures`, which was added just after that commit | All six passed |
+
+These were not run for this page: `make test-100-ms`, and the tests under ASan and TSan. Nothing ran on more than one host, on RDMA hardware, on ARM, or on real NFS or Lustre.
+
+The last checks were also made by people who wrote none of the fixes. The runtime has not changed since `2db550f`. [The audit](audit.md) and [the soak and fuzzers](reliability-runs.md) ran at `a628ae2`.
+
+| Check | Commit | Result |
+|---|---|---|
+| The 128 recorded jobs with chosen faults | `a628ae2` and `2db550f` | All kept their promises, both times |
+| 1,000 with random faults (seeds 990000 to 990999) | `a628ae2` | 997 kept them. Two healthy starts failed: [one for a bug that is now fixed](bugs/damaged-call-passes-for-a-wrong-secret.md), and [one for an open bug](bugs/refusal-across-the-join-kills.md). In the third the check resumed an agent that was to stay stopped |
+| 1,000 more (seeds 991000 to 991999) | `2db550f` | All kept them, with 2,713 faults, 14,036,171 messages and 46,740 recoveries |
+| 103 reproductions of the bugs that were open at `1c29f27`, and the 14 about failure twice more | `a628ae2` | None showed its bug |
