@@ -96,7 +96,7 @@ test-verdict: all
 
 test-restarts: all
 	@tools/install-packages test
-	cd tests/launch && $(unittest) -v long_restarts
+	cd tests/launch && $(unittest) -v restarts.long_restarts
 
 test-figures: all
 	@tools/install-packages test

@@ -3,7 +3,7 @@
 ## The problem
 
 Every rank maps its machine's whole segment, so a program with a bad pointer can write into it. The agent
-and the other ranks trusted all that they read there. `tests/launch/test_stray_stores.py` has one rank flip a
+and the other ranks trusted all that they read there. `tests/launch/failures/test_stray_stores.py` has one rank flip a
 bit, or write zeroes or noise, over packet headers, ring counters or boards. At f397937, of its 63 jobs:
 
 | Outcome | Jobs |

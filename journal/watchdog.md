@@ -4,7 +4,7 @@
 
 **A program closed its descriptors after `MPI_Init`, and found our bytes in its next file.** A rank wakes
 a sleeping agent by writing 8 bytes to an eventfd, and the program's file had got that number. In
-`tests/launch/test_unruly.py` the file grew by 320 bytes in 40 barriers. Looking for more of the kind found
+`tests/launch/failures/test_unruly.py` the file grew by 320 bytes in 40 barriers. Looking for more of the kind found
 that `MPI_Finalize` closed the program's descriptor, that the socket to an agent under Slurm had the same
 fault, and that a descriptor replaced *before* `MPI_Init` was trusted.
 

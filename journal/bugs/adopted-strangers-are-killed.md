@@ -11,7 +11,7 @@ When such an orphan printed to a pipe, the run waited 10 s for it and exited wit
 printing to our own output, which a rank's child can do through an inherited descriptor. A sound way is left to try. A `sluice run` that has children at its start could run the job in a further process, which alone adopts orphans.
 It would then have to pass on every signal, stop and death in both directions.
 
-**Test.** `test_what_the_scripts_own_helper_leaves_behind_is_not_the_jobs` in `tests/launch/test_filters.py` is expected to fail.
+**Test.** `test_what_the_scripts_own_helper_leaves_behind_is_not_the_jobs` in `tests/launch/output/test_filters.py` is expected to fail.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The end of the socket to its first rank counts as having seen that rank. The agent leaves 10 s later, unless the rank's wrapper lives on.
 
-**Test.** `test_an_agent_outside_slurms_reach_leaves_if_it_has_never_seen_its_rank` in `tests/launch/test_slurm_start.py`.
+**Test.** `test_an_agent_outside_slurms_reach_leaves_if_it_has_never_seen_its_rank` in `tests/launch/under_slurm/test_slurm_start.py`.
 
 **Cost.** Such an agent adds a line of its own, which names that rank, after the one with the cause.
 

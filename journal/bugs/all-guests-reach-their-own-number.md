@@ -10,7 +10,7 @@ number. Shots 0, 1, 2 and 3 then formed one job, which exited with 0.
 **Fix.** Once a `--node-id` has been refused in a join, its own number no longer passes for machine 0's.
 That rule has since gone: [commands must now agree word for word](series-mixes-shot-k-on-machine-k.md).
 
-**Test.** `test_so_are_machines_that_have_all_got_as_far_as_their_own_numbers` in `tests/launch/test_series.py`.
+**Test.** `test_so_are_machines_that_have_all_got_as_far_as_their_own_numbers` in `tests/launch/join/test_series.py`.
 
 **Cost.** If a leftover of another job has asked for a seat, and the right machine has its own number in its command, that join now fails.
 

@@ -33,7 +33,7 @@ connection fails, since the launcher has closed it. SIGTERM to the launcher's pr
 cannot know whether ranks elsewhere give a proper code, which that would replace, and Slurm's daemon is not ours to kill.
 
 **Test.** `test_ranks_that_exit_with_0_cannot_hide_a_failure` and the four after it in `tests/launch/hosted.py`, under all four launchers.
-`test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/test_hydra_ending.py` makes the bare system call, and is expected to fail. So are the first four tests in `tests/launch/test_slurm_wrappers.py`, which show the second case.
+`test_ranks_that_all_vanish_with_0_cannot_hide_a_failure` in `tests/launch/under_mpiexec/test_hydra_ending.py` makes the bare system call, and is expected to fail. So are the first four tests in `tests/launch/under_slurm/test_slurm_wrappers.py`, which show the second case.
 
 **Cost.** Open MPI's `mpirun` now kills the job at once after an early `_exit(0)`, as it does after `exit(0)`. After `MPI_Init` under another launcher, `dlsym` gives a function of ours for `_exit` and `_Exit`, and
 `dladdr` finds no name for the C library's own.

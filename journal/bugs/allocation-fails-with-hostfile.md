@@ -8,7 +8,7 @@
 
 **Fix.** That variable and the others that choose a distribution are dropped before srun starts.
 
-**Test.** `test_a_file_of_hosts_for_srun_is_ignored` in `tests/launch/test_slurm_allocation.py`.
+**Test.** `test_a_file_of_hosts_for_srun_is_ignored` in `tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** The ranks do not see those variables.
 

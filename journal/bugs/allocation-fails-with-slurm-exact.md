@@ -8,7 +8,7 @@
 
 **Fix.** The variables are dropped, like those that place ranks. The report gets the number of nodes that srun was asked for.
 
-**Test.** `test_so_are_the_variables_by_which_srun_packs_steps` in `tests/launch/test_slurm_allocation.py`, and the test after it.
+**Test.** `test_so_are_the_variables_by_which_srun_packs_steps` in `tests/launch/under_slurm/test_slurm_allocation.py`, and the test after it.
 
 **Cost.** The ranks do not inherit the two variables.
 

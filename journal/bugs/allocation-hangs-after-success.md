@@ -10,7 +10,7 @@
 silent machine may have held output. It is 0 if every machine had said that its output was complete; no test covers that case.
 
 **Test.** `test_nor_does_one_that_freezes_when_the_ranks_have_finished` and `test_a_machine_that_is_still_at_work_after_a_success_is_waited_for` in
-`tests/launch/test_slurm_frozen.py`.
+`tests/launch/under_slurm/test_slurm_frozen.py`.
 
 **Cost.** A machine that still waits for a filter or a report is killed if it is suspended, or cut off from srun, for `--silence-limit` and `--grace`
 together.

@@ -12,8 +12,8 @@ highest of any task.
 has srun kill the tasks when none has been heard for the silence limit and the grace together. Time for which our own reader holds the
 stream up does not count. The exit code is the highest that a machine has sent.
 
-**Test.** `tests/launch/test_slurm_frozen.py`, and `test_a_killed_agent_gives_the_jobs_exit_code` in
-`tests/launch/test_slurm_allocation.py`.
+**Test.** `tests/launch/under_slurm/test_slurm_frozen.py`, and `test_a_killed_agent_gives_the_jobs_exit_code` in
+`tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** A thread on each machine, and a few bytes from it every 2 s. By default the script goes on about 45 s after the freeze. This fix did not cover a machine
 that freezes [when the job has succeeded](allocation-hangs-after-success.md), or that is [the job's only one](allocation-waits-for-its-only-machine.md).

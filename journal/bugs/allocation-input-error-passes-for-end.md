@@ -8,7 +8,7 @@
 
 **Fix.** The parent says so when the job has ended, and exits with 1. A socket that fails before its first byte does not count, since many jobs have one and want no input.
 
-**Test.** `test_an_error_on_the_input_does_not_pass_for_its_end` in `tests/launch/test_slurm_allocation.py`.
+**Test.** `test_an_error_on_the_input_does_not_pass_for_its_end` in `tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** Input is read ahead, so a run can fail for an error that rank 0 would never have reached.
 

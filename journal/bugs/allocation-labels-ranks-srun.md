@@ -8,7 +8,7 @@
 
 **Fix.** Each node restores the user's value before it starts ranks.
 
-**Test.** `test_the_ranks_do_not_inherit_our_labels` in `tests/launch/test_slurm_allocation.py`.
+**Test.** `test_the_ranks_do_not_inherit_our_labels` in `tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ were cut and mixed.
 piece with a newline. So the nodes wrap their text in packets (`launch/output/srun_packets.h`), which the parent unwraps
 and writes whole. A last packet from each node shows that srun has dropped nothing.
 
-**Test.** `tests/launch/test_slurm_allocation.py`: a full disk, long lines, random bytes, a prompt and a stalled reader.
+**Test.** `tests/launch/under_slurm/test_slurm_allocation.py`: a full disk, long lines, random bytes, a prompt and a stalled reader.
 
 **Cost.** Output is copied once more, and grows by a byte for each line on its way through srun. A slow reader costs one
 more Slurm step, and at the job's end as much memory as Slurm's buffers and sockets held. If Slurm refuses that step,

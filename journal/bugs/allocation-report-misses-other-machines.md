@@ -12,7 +12,7 @@ Machine 0 cannot tell that the report's file is the parent's output, and replace
 **Fix.** The parent corrects the report after any exit code but 0, and gives srun `--wait=0`. It refuses a report that names
 the file of its own output.
 
-**Test.** The two tests whose names begin with `test_the_report` in `tests/launch/test_slurm_allocation.py`.
+**Test.** The two tests whose names begin with `test_the_report` in `tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** None. A report on a stream was [mended later](allocation-stream-report-says-0.md).
 

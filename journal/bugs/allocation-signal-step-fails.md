@@ -10,7 +10,7 @@
 
 **Still open** if Slurm allows no further step at all. Its own way, `scancel --signal`, reaches every process, and so kills wrappers and filters. srun's input goes to machine 0 alone, behind rank 0's.
 
-**Test.** `test_a_signal_is_tried_again_where_its_step_has_failed` in `tests/launch/test_slurm_allocation.py`. The test after it is expected to fail.
+**Test.** `test_a_signal_is_tried_again_where_its_step_has_failed` in `tests/launch/under_slurm/test_slurm_allocation.py`. The test after it is expected to fail.
 
 **Cost.** A signal comes twice on a node whose step is killed between sending and confirming it.
 

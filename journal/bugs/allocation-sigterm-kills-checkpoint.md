@@ -10,7 +10,7 @@ report. One Ctrl-C did nothing.
 those processes; `scancel --signal` would reach wrappers and filters too. A relayed SIGTERM travels as a real-time
 signal, so that it does not count as a second one where Slurm has signalled everybody.
 
-**Test.** `tests/launch/test_slurm_allocation.py`: the three tests of signals.
+**Test.** `tests/launch/under_slurm/test_slurm_allocation.py`: the three tests of signals.
 
 **Cost.** One more process, and one more Slurm step for each signal. It needs `srun --overlap`, which Slurm has had as
 long as `--whole`. If Slurm cannot start that step, the signal does not arrive, and the job is killed 30 s after the

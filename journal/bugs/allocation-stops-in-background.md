@@ -10,7 +10,7 @@ read nothing. Before that fix it ran to its end.
 
 **Fix.** The reading thread blocks that signal, and tries again every 250 ms.
 
-**Test.** `test_a_job_in_the_background_of_a_terminal_runs_to_its_end` in `tests/launch/test_slurm_allocation.py`.
+**Test.** `test_a_job_in_the_background_of_a_terminal_runs_to_its_end` in `tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** None.
 

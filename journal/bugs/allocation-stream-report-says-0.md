@@ -8,7 +8,7 @@
 
 **Fix.** It sends the report in a packet of its own. srun's parent corrects it and prints it last.
 
-**Test.** `test_a_report_on_the_output_comes_last_and_knows_of_every_machine` in `tests/launch/test_slurm_allocation.py`.
+**Test.** `test_a_report_on_the_output_comes_last_and_knows_of_every_machine` in `tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** A new kind of packet between `sluice run` and its copies.
 

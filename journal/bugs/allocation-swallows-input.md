@@ -10,7 +10,7 @@
 have been read. Only those are then taken. When all have been, the rest flows freely.
 
 **Test.** `test_input_that_rank_0_has_not_read_is_left_for_the_script` and `test_input_from_a_file_arrives_whole_at_any_length` in
-`tests/launch/test_slurm_allocation.py`.
+`tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** Input is copied twice more. If rank 0 reads the whole loan and then stops early, more input is used up than on one machine.
 

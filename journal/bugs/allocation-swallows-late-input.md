@@ -10,7 +10,7 @@ On one machine all ran.
 **Fix.** The loan goes on, part by part, until rank 0 has read 4 KiB. Beyond that srun still takes the rest, as other launchers do from the first
 byte. That is a documented limit and harms no job's own input. To lend all of it would cost a round trip through Slurm for each pipeful.
 
-**Test.** `test_lines_that_come_after_rank_0_has_emptied_the_pipe_are_left_for_the_script` in `tests/launch/test_slurm_input.py`.
+**Test.** `test_lines_that_come_after_rank_0_has_emptied_the_pipe_are_left_for_the_script` in `tests/launch/under_slurm/test_slurm_input.py`.
 
 **Cost.** Each part of the first 4 KiB waits for the report on the part before.
 

@@ -12,7 +12,7 @@ machine's `sluice run` in `/proc`. The job fails if all of them are stopped, and
 **Still open** if no step can be started or see the processes, or if they are held by a debugger or a cgroup's freezer. Nothing then tells them from a sound job whose news is held up. A node that is frozen as a whole is
 Slurm's to give up, after `SlurmdTimeout`.
 
-**Test.** `test_nor_does_the_only_machine_of_a_job` and the two after it in `tests/launch/test_slurm_frozen.py`, of which the last is expected to fail.
+**Test.** `test_nor_does_the_only_machine_of_a_job` and the two after it in `tests/launch/under_slurm/test_slurm_frozen.py`, of which the last is expected to fail.
 
 **Cost.** A silence uses a few of the allocation's steps.
 

@@ -9,7 +9,7 @@
 **Fix.** After that wait, each machine looks at its ranks' boards once more. A program that has entered `MPI_Init` and not `MPI_Finalize` fails the run, with the code of its `MPI_Abort` if it has called that.
 A process that sleeps before it gets to `MPI_Init`, and holds no output, is still [taken for a helper](../../docs/launching.md#output-and-input).
 
-**Test.** `test_an_mpi_program_that_outlives_its_rank_cannot_fail_unnoticed` in `tests/launch/test_filters.py`.
+**Test.** `test_an_mpi_program_that_outlives_its_rank_cannot_fail_unnoticed` in `tests/launch/output/test_filters.py`.
 
 **Cost.** None.
 

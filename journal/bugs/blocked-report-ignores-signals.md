@@ -8,7 +8,7 @@
 interrupt the write has 5 s, so that a job that is interrupted still gets its report from a sound disk. A further
 interrupt ends the wait at once.
 
-**Test.** `test_one_signal_ends_a_launcher_whose_report_is_blocked` in `tests/launch/test_report_file.py`.
+**Test.** `test_one_signal_ends_a_launcher_whose_report_is_blocked` in `tests/launch/output/test_report_file.py`.
 
 **Cost.** An interrupted job loses its report if that takes over 5 s to write.
 

@@ -10,7 +10,7 @@ So it saw no heartbeat for as long as the agent's turns followed each other more
 
 **Fix.** The rank takes such a heartbeat for one of just now (`rank/watchdog.cpp`). No rank can write to that word.
 
-**Test.** `test_a_busy_agent_is_not_silent_to_a_rank_whose_measured_clock_lags` in `tests/launch/test_confined.py`.
+**Test.** `test_a_busy_agent_is_not_silent_to_a_rank_whose_measured_clock_lags` in `tests/launch/failures/test_confined.py`.
 
 **Cost.** None.
 

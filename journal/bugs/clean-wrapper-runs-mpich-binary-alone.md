@@ -24,7 +24,7 @@ then never joins would also refuse `ldd ./migrate`. The kernel's performance eve
 Debian has no static Open MPI, so the test of that uses a program with the bytes of its shared library.
 
 **Test.** `test_the_systems_mpich_does_not_run_alone_when_a_wrapper_clears_the_environment` and the six after it in
-`tests/launch/test_other_mpi.py`. `test_nor_does_one_that_ends_between_two_looks` is expected to fail.
+`tests/launch/options/test_other_mpi.py`. `test_nor_does_one_that_ends_between_two_looks` is expected to fail.
 
 **Cost.** A program that is only linked against MPI and never calls it is refused behind such a wrapper too. The looks take
 up to a twentieth of a processor until the job has started, and so throughout a job without MPI: 8 ranks of `sleep 10` took 0.56 s of processor time instead of 0.14 s. Each program that runs behind such a wrapper until then is read once.

@@ -9,7 +9,7 @@ jobs of one rank, printed wrong sums, and exited with 0. It was the same under `
 told of a job of several ranks. A tool that a running rank has started may still run alone. A wrapper that also hides its
 ancestors, as a container with its own process ids does, cannot be told from a user's shell.
 
-**Test.** `test_our_own_library_does_not_run_alone_when_the_descriptors_are_closed_too` in `tests/launch/test_other_mpi.py`, and
+**Test.** `test_our_own_library_does_not_run_alone_when_the_descriptors_are_closed_too` in `tests/launch/options/test_other_mpi.py`, and
 `test_ranks_do_not_run_alone_below_a_wrapper_that_passes_nothing_on` under each other launcher.
 
 **Cost.** A script that removes the launcher's variables on purpose, to run separate one-rank jobs, must now use `sluice run -n 1`.

@@ -8,7 +8,7 @@
 **Fix.** If either cannot read its offset, the rank measures the difference in `MPI_Init`, from ten of the agent's heartbeats
 (`rank/agents_clock.h`). The result is an upper bound, so the rank's times are never in the agent's future.
 
-**Test.** `test_a_clock_of_its_own_needs_no_proc` in `tests/launch/test_confined.py`.
+**Test.** `test_a_clock_of_its_own_needs_no_proc` in `tests/launch/failures/test_confined.py`.
 
 **Cost.** Only without `/proc`: `MPI_Init` waits for ten turns of the agent, and a recovery's reported time is too high by the
 error of the measurement.

@@ -9,7 +9,7 @@
 **Fix.** For standard output that is opened for reading only, so a write fails and counts as lost output. `2>&-` still asks
 for silence.
 
-**Test.** `test_closed_standard_streams` in `tests/launch/test_command_line.py`.
+**Test.** `test_closed_standard_streams` in `tests/launch/options/test_command_line.py`.
 
 **Cost.** A script that used `>&-` to drop output must use `> /dev/null`.
 

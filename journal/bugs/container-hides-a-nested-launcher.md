@@ -16,13 +16,13 @@ This is asked only if `PMI_PORT` is set and no launcher can be seen.
 **Still open** if the program inherits no such socket: where the inner `mpiexec` starts it on another host, or the container closes all descriptors below a PMIx launcher. The program then has the same variables and descriptors,
 and sees the same processes, as in a sound job in which the launchers stand the other way round. No rule can refuse the one and run the other.
 
-**Test.** `test_nor_do_they_join_sluice_run_from_a_container` and the four after it in `tests/launch/test_nested.py`, of which the last is expected to fail, and two in `tests/launch/test_slurm_nested.py`.
+**Test.** `test_nor_do_they_join_sluice_run_from_a_container` and the four after it in `tests/launch/under_mpiexec/test_nested.py`, of which the last is expected to fail, and two in `tests/launch/under_slurm/test_slurm_nested.py`.
 
 **Cost.** Below `sluice run`, a wrapper that sets `PMI_PORT` itself is taken for a launcher, and its program is refused.
 
 **Review.** Of the first part. The reproduction is refused below `sluice run`, and still shows below `mpiexec`. Of 26 commands that nest launchers, PID namespaces and changed variables, only
 one healthy one ran at `1c29f27` and fails now: `sluice run env PMI_PORT=localhost:1234 ./program`. An empty or removed `PMI_PORT`, one from outside, and `-genv` did no harm.
 
-**Review of the second part.** It was read, and the reproduction and `tests/launch/test_nested.py` were run. No new nesting was tried.
+**Review of the second part.** It was read, and the reproduction and `tests/launch/under_mpiexec/test_nested.py` were run. No new nesting was tried.
 
 **Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.

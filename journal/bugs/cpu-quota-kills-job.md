@@ -13,7 +13,7 @@ run queue. A stopped or frozen process is not runnable, so its limit is as befor
 This does not reach across machines, or across a PID namespace between a rank and its agent. That part has [a fix of its
 own](starved-agent-kills-job.md).
 
-**Test.** `test_a_rank_or_a_lone_agent_is_not_taken_for_stopped` in `tests/launch/test_starved.py`. It queues ranks and agents
+**Test.** `test_a_rank_or_a_lone_agent_is_not_taken_for_stopped` in `tests/launch/failures/test_starved.py`. It queues ranks and agents
 behind 40 rivals under a quota of 0.001 core, for 16 s, and then shows that a real stop is still fatal.
 
 **Cost.** An agent reads one small file of `/proc` four times a second. An agent that a bug of ours kept in an endless loop

@@ -8,7 +8,7 @@
 
 **Fix.** The rank's wait grows with the limit, as theirs does (`rank/watchdog.cpp`).
 
-**Test.** `test_but_under_a_raised_limit_they_do_not_leave_before_the_others_can_tell_the_cause` in `tests/launch/test_slurm_lost_agent.py`.
+**Test.** `test_but_under_a_raised_limit_they_do_not_leave_before_the_others_can_tell_the_cause` in `tests/launch/under_slurm/test_slurm_lost_agent.py`.
 
 **Cost.** Under a raised limit, the ranks of a dead agent wait for that limit again, as at `1c29f27`.
 

@@ -17,7 +17,7 @@ block a program for ever whose filter has failed. To let go when the filter ends
 The job then fails with the code of SIGPIPE, as it does under MPICH's own launcher. The guard could only be brought into such a program by `LD_PRELOAD`, which would put code of ours into every command of the job,
 in the one mode that is meant to have none. None of these was built, and we know no other way.
 
-**Test.** `test_a_program_outlives_its_filter_under_another_launcher` and `test_and_a_program_that_leaves_at_once_cannot_hide_the_loss`, in `tests/launch/test_wrapped_signals.py`. There,
+**Test.** `test_a_program_outlives_its_filter_under_another_launcher` and `test_and_a_program_that_leaves_at_once_cannot_hide_the_loss`, in `tests/launch/signals/test_wrapped_signals.py`. There,
 `test_a_program_on_the_systems_mpich_outlives_its_filter` is expected to fail.
 
 **Cost.** Under another launcher a program has a handler for SIGPIPE, unless its output is seen to go straight to the launcher. At first every program had one, which

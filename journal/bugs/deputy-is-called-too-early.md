@@ -8,7 +8,7 @@
 
 **Fix.** They call after 18 s, or 8 s after their agent's death if that is sooner (`rank/watchdog.cpp`).
 
-**Test.** `test_the_cause_is_told_if_the_deputy_dies_while_it_waits_out_a_silence` in `tests/launch/test_slurm_second_fault.py`.
+**Test.** `test_the_cause_is_told_if_the_deputy_dies_while_it_waits_out_a_silence` in `tests/launch/under_slurm/test_slurm_second_fault.py`.
 
 **Cost.** None.
 

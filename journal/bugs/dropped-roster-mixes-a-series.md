@@ -9,7 +9,7 @@ failed or was stopped meanwhile. Machine 1's first shot then formed a job with t
 
 **Fix.** That fix was undone, so that the kernel delivered the roster even after machine 0's launcher had exited. It has since come back, because a guest now [accepts no other launch](long-cut-joins-the-next-job.md).
 
-**Test.** `test_a_machine_that_was_briefly_cut_off_stays_out_of_the_next_job` and `test_so_does_one_to_which_machine_zero_could_not_send` in `tests/launch/test_series.py`.
+**Test.** `test_a_machine_that_was_briefly_cut_off_stays_out_of_the_next_job` and `test_so_does_one_to_which_machine_zero_could_not_send` in `tests/launch/join/test_series.py`.
 
 **Cost.** Until then, two short cuts could again end a healthy start.
 

@@ -10,7 +10,7 @@ With the libraries in the other order it succeeded, and at `1c29f27` it did in t
 **Fix.** Our handler calls `quick_exit` again with the true code, and the C library goes on with the handlers that are left. If one of those finalizes, `MPI_Finalize` adds one more, which puts the 0 back in the same way (`rank/hosted/exit_code.cpp`).
 The order no longer matters, so the correction also holds in a program that loads MPI late. This relies on two habits of the GNU C library: a handler may call `quick_exit`, and it is told the code.
 
-**Test.** `test_a_handler_that_is_older_than_the_library_may_finalize` in `tests/launch/test_hydra_ending.py`.
+**Test.** `test_a_handler_that_is_older_than_the_library_may_finalize` in `tests/launch/under_mpiexec/test_hydra_ending.py`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ times.
 **Fix.** `launch/node/user_signals.h`. At those times the signal goes only to a process that has asked for it. An early
 one is also kept for the program.
 
-**Test.** The three tests in `tests/launch/test_signals.py` of a signal before `MPI_Init`, after the program's exit, and
+**Test.** The three tests in `tests/launch/signals/test_signals.py` of a signal before `MPI_Init`, after the program's exit, and
 to a script with a `trap`.
 
 **Cost.** A program that never calls `MPI_Init` and has no handler no longer gets these signals. `--library system`

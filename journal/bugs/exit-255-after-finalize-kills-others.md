@@ -7,7 +7,7 @@ grace. With `--library system` any code but 0 did that.
 
 **Fix.** The agent tells the roster whether a signal killed the rank. The PMI service follows the same rule.
 
-**Test.** `test_no_code_returned_after_finalize_ends_a_rank_that_is_still_saving` in `tests/launch/test_ending.py`.
+**Test.** `test_no_code_returned_after_finalize_ends_a_rank_that_is_still_saving` in `tests/launch/failures/test_ending.py`.
 
 **Cost.** Before Linux 6.15, a program that crashes after `MPI_Finalize` below a wrapper
 [no longer ends the other ranks](wrapped-crash-after-finalize-unnamed.md); the job still exits with the wrapper's code. With `--library system`, the machines' last message now carries the exit code.

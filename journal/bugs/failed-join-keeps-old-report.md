@@ -8,7 +8,7 @@
 new one and its folder are synced. A job whose machine 0 is never started, or whose command line is refused, still
 leaves the path alone.
 
-**Test.** `test_a_job_that_never_starts_leaves_no_earlier_report` in `tests/launch/test_report_file.py`. The syncs have
+**Test.** `test_a_job_that_never_starts_leaves_no_earlier_report` in `tests/launch/output/test_report_file.py`. The syncs have
 no test.
 
 **Cost.** Two syncs at the end of a job with `--report`.

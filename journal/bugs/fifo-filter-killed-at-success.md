@@ -14,8 +14,8 @@ waited for while it is at work, for up to 10 s or the grace, and is then killed 
 A line or an error for every sleeper would hit each healthy job that leaves a monitor behind.
 
 **Test.** `test_so_does_one_that_reads_a_named_pipe_or_a_socket` and
-`test_work_in_the_background_is_waited_for_and_is_never_cut_short_in_silence` in `tests/launch/test_filters.py`.
-`test_work_that_waits_for_the_network_is_not_cut_short_in_silence` in `tests/launch/test_misjudged.py` is expected to fail.
+`test_work_in_the_background_is_waited_for_and_is_never_cut_short_in_silence` in `tests/launch/output/test_filters.py`.
+`test_work_that_waits_for_the_network_is_not_cut_short_in_silence` in `tests/launch/signals/test_misjudged.py` is expected to fail.
 
 **Cost.** A helper that never sleeps, and that no wrapper stops, now delays the end and makes the exit code 1. One that
 sleeps delays it by 40 ms.

@@ -24,7 +24,7 @@ too, so only what is certainly a loss counts: a crash, SIGKILL while the program
 - The filter begins and ends between two looks, or reads a descriptor other than standard output or error and is still being set up when `MPI_Init` returns. To see every process we would have to trace the ranks, which would lock debuggers out.
 
 **Test.** `test_a_filter_that_is_killed_alone_is_no_success`, `test_a_signal_that_kills_the_filter_of_another_descriptor_is_no_success`, `test_a_filter_that_fails_is_no_success`,
-`test_nor_is_a_script_that_fails_with_code_1`, `test_a_background_filter_that_its_shell_collects_cannot_fail_unnoticed` with the two after it, and `test_filters_and_helpers_may_end_in_other_ways` in `tests/launch/test_filters.py`. There, `test_an_unknown_program_that_fails_with_code_1_is_no_success` is expected to fail, and the two that begin with `test_even` may.
+`test_nor_is_a_script_that_fails_with_code_1`, `test_a_background_filter_that_its_shell_collects_cannot_fail_unnoticed` with the two after it, and `test_filters_and_helpers_may_end_in_other_ways` in `tests/launch/output/test_filters.py`. There, `test_an_unknown_program_that_fails_with_code_1_is_no_success` is expected to fail, and the two that begin with `test_even` may.
 
 **Cost.** The looks take up to a hundredth of a processor. Between `MPI_Init` and `MPI_Finalize` there are none unless a rank has a filter. A program that feeds a helper through a
 descriptor that is not closed on exec, and kills it with SIGKILL without waiting for it, now gets exit code 1. So does a wrapper that knowingly passes over the failure of a background `gzip` or `tee` of its program's output. The pidfds take at most a sixteenth of the limit on open files.

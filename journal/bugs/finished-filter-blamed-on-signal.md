@@ -15,8 +15,8 @@ tells it which pipes have no reader as the program exits, and those are forgiven
 **Still open** for a filter that leaves within a second after a signal. It is blamed on it, since a scheduler
 signals one process after another. Before Linux 6.15, so is one that left within about a second before it. So is one that reads a named pipe or a socket, at which the launcher does not look.
 
-**Test.** `test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal` and the two after it, in `tests/launch/test_wrapped_signals.py`.
-`test_a_filter_that_leaves_just_after_a_signal_is_not_blamed_on_it` in `tests/launch/test_misjudged.py` is expected to fail.
+**Test.** `test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal` and the two after it, in `tests/launch/signals/test_wrapped_signals.py`.
+`test_a_filter_that_leaves_just_after_a_signal_is_not_blamed_on_it` in `tests/launch/signals/test_misjudged.py` is expected to fail.
 
 **Cost.** A third page of shared memory stays mapped after `MPI_Finalize`.
 

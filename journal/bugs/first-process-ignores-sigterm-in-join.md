@@ -8,7 +8,7 @@
 
 **Fix.** That process has a handler, which exits with 128 plus the signal (`launch/process/signals.h`). After the join the signals are blocked and read as before.
 
-**Test.** `test_the_first_process_of_a_container_can_be_interrupted_in_the_join` in `tests/launch/test_signals.py`.
+**Test.** `test_the_first_process_of_a_container_can_be_interrupted_in_the_join` in `tests/launch/signals/test_signals.py`.
 
 **Cost.** None.
 

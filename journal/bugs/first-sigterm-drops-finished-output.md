@@ -8,7 +8,7 @@
 
 **Fix.** A first SIGTERM leaves the reader the grace. If that runs out, the loss is told, unless the line would have to wait for the same reader.
 
-**Test.** `test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace`, in `tests/launch/test_output.py` and in `test_slurm_allocation.py`.
+**Test.** `test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace`, in `tests/launch/output/test_output.py` and in `test_slurm_allocation.py`.
 
 **Cost.** With a stalled reader, such a run ends up to `--grace` later.
 

@@ -8,7 +8,7 @@ more.
 **Fix.** One with no stream is never full. A limit under 17, with which no rank can start, is refused with a line that
 names it.
 
-**Test.** `test_too_few_open_files_are_named` in `tests/launch/test_output.py`.
+**Test.** `test_too_few_open_files_are_named` in `tests/launch/output/test_output.py`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@
 **Fix.** Lines for standard error are written by `fprintf`, also in `sluice status` and in a rank's last words. The last error cannot raise
 SIGPIPE either.
 
-**Test.** `test_an_error_that_cannot_be_printed_keeps_its_exit_code` in `tests/launch/test_own_lines.py`. It covers `sluice run` alone.
+**Test.** `test_an_error_that_cannot_be_printed_keeps_its_exit_code` in `tests/launch/output/test_own_lines.py`. It covers `sluice run` alone.
 
 **Cost.** None.
 

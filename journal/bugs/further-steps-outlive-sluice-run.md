@@ -8,7 +8,7 @@
 
 **Fix.** It waits for them once the output and the report are written, for at most 5 s, or 1 s after an interrupt.
 
-**Test.** `test_a_further_step_does_not_outlive_sluice_run` in `tests/launch/test_slurm_input.py`.
+**Test.** `test_a_further_step_does_not_outlive_sluice_run` in `tests/launch/under_slurm/test_slurm_input.py`.
 
 **Cost.** A job that had such a step ends later by the time that Slurm takes to remove it.
 

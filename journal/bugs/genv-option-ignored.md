@@ -8,7 +8,7 @@ under MPICH's `mpiexec`.
 **Fix.** `-genv`, `-x` and `-env` also set a `SLUICE_*` variable for the launcher. It is refused for one program among several, and so is
 the secret, which must not be in a command line.
 
-**Test.** `test_a_variable_for_the_ranks_also_sets_its_option` in `tests/launch/test_launch_lines.py`.
+**Test.** `test_a_variable_for_the_ranks_also_sets_its_option` in `tests/launch/options/test_launch_lines.py`.
 
 **Cost.** None.
 

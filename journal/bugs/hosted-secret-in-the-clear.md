@@ -9,7 +9,7 @@ it could call machine 0 as one of the job's own.
 sealed box. Someone who can alter the launcher's traffic can still swap a key. The agents share nothing beforehand with which to
 notice that.
 
-**Test.** `test_nothing_that_the_launcher_carries_is_the_secret` in `tests/launch/test_hydra.py` tries each value in the store as the secret.
+**Test.** `test_nothing_that_the_launcher_carries_is_the_secret` in `tests/launch/under_mpiexec/test_hydra.py` tries each value in the store as the secret.
 
 **Cost.** The store has other keys, so all machines need the same build. It grows by about 350 bytes for each machine, and machine 0
 makes two more requests for each.

@@ -9,7 +9,7 @@ return 0, machine 0 stopped with an internal error. All of these jobs ran at `1c
 
 **Fix.** Under any filter, a child makes the two calls first. If it dies, the launch does without notes. And 0 is no longer taken for a key.
 
-**Test.** `test_a_filter_may_kill_whoever_touches_a_keyring` in `tests/launch/test_series.py`. The filters that trap or return 0 were tried by hand.
+**Test.** `test_a_filter_may_kill_whoever_touches_a_keyring` in `tests/launch/join/test_series.py`. The filters that trap or return 0 were tried by hand.
 
 **Cost.** Under a filter, each launch starts one more short process. If that is killed, it leaves no core, but the host may log it.
 

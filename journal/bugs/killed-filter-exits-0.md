@@ -15,8 +15,8 @@ forked child alone. The launcher notes which processes read a program's output w
 the end. If it has had a signal, and collects one of those that such a signal has killed, the exit code is 128 plus the
 signal.
 
-**Test.** `test_so_it_does_after_finalize` and the three after it in `tests/launch/test_wrapped_signals.py`, and
-`test_a_signal_that_kills_the_filter_we_wait_for_is_no_success` in `tests/launch/test_filters.py`.
+**Test.** `test_so_it_does_after_finalize` and the three after it in `tests/launch/signals/test_wrapped_signals.py`, and
+`test_a_signal_that_kills_the_filter_we_wait_for_is_no_success` in `tests/launch/output/test_filters.py`.
 
 **Cost.** A program with a filter keeps two pages of shared memory after `MPI_Finalize`. The launcher reads a few more files
 of `/proc` for each rank, once.

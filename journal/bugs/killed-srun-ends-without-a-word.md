@@ -9,7 +9,7 @@
 **Fix.** If no machine has said that it fails, srun's parent gives srun's end as the job-fatal error, and writes a report without figures if
 there is none. The exit code is 1 if a signal has killed srun.
 
-**Test.** `test_a_killed_srun_is_named_in_a_line_and_in_the_report` in `tests/launch/test_slurm_allocation.py`.
+**Test.** `test_a_killed_srun_is_named_in_a_line_and_in_the_report` in `tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** That report is written on the host of srun's parent, which need not be machine 0.
 

@@ -10,7 +10,7 @@ what POSIX asks, and calls `exit(0)` on a new thread. Streams are flushed, and a
 Otherwise the job fails with "exited with code 0 before MPI_Finalize". This needs `/proc`, and takes a thread that a libfabric
 provider has started for the program's. The deadlock notice no longer waits for a first thread that has exited.
 
-**Test.** `LastThread` in `tests/launch/test_stages.py`. It also has a second thread carry on after the first has gone.
+**Test.** `LastThread` in `tests/launch/failures/test_stages.py`. It also has a second thread carry on after the first has gone.
 
 **Cost.** One system call in each rank every 2 s.
 

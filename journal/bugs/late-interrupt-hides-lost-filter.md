@@ -13,7 +13,7 @@ left. And only SIGTERM, SIGUSR1 and SIGUSR2 counted as a filter's killers.
 SIGTERM has killed makes the exit code 128 plus that signal.
 
 **Test.** `test_a_signal_during_a_slow_report_kills_no_filter_in_silence` and
-`test_a_hangup_or_ctrl_c_that_the_filter_dies_of_first_is_no_success` in `tests/launch/test_filters.py`.
+`test_a_hangup_or_ctrl_c_that_the_filter_dies_of_first_is_no_success` in `tests/launch/output/test_filters.py`.
 
 **Cost.** An interrupt during the report takes up to half a second longer. That is all that filters get then, also after
 SIGTERM; one that needs more is killed, and the exit code is 1.

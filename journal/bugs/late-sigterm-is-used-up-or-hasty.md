@@ -9,7 +9,7 @@ exit code 1 and no line, in 15 of 20 runs. With `--grace 0`, a prompt reader los
 
 **Fix.** The wait for filters makes the signal pending again, unless the job was terminating already. A local agent has the grace too, and a first SIGTERM leaves any reader at least a second.
 
-**Test.** `test_a_sigterm_that_meets_a_leftover_still_ends_the_wait_for_a_stalled_reader` and the two after it in `tests/launch/test_filters.py`.
+**Test.** `test_a_sigterm_that_meets_a_leftover_still_ends_the_wait_for_a_stalled_reader` and the two after it in `tests/launch/output/test_filters.py`.
 
 **Cost.** Filters and then the reader each have the grace, so a run can end twice that after the signal. A reader that is slower still loses output and is told so, where it used to be waited for.
 

@@ -11,7 +11,7 @@ ever. On one machine, and at `1c29f27`, the job ran.
 output. Beyond that the report is stuck inside Slurm. So machine 0 also puts each report in a pipe, the tally, and no longer waits until it has sent one.
 When the reader has held srun up for 5 s while a loan is out, srun's parent starts a step, `sluice-input`, that reads the tally.
 
-**Test.** `test_a_caller_may_write_all_the_input_before_it_reads_any_output` and the two after it, in `tests/launch/test_slurm_input.py`.
+**Test.** `test_a_caller_may_write_all_the_input_before_it_reads_any_output` and the two after it, in `tests/launch/under_slurm/test_slurm_input.py`.
 
 **Cost.** Standard error is parsed twice. Machine 0 has one more pipe and thread. Behind a slow reader, the input may wait 5 s, and the job may have one more step.
 Where Slurm allows no further step, or that step cannot see machine 0 in `/proc`, the input [still waits for the reader](lent-input-waits-without-a-step.md).

@@ -12,7 +12,7 @@
 **Still open** if more output than that is ahead of the report. To give up the loan would swallow a loop's input without a word. Nor can we hold all the output: behind a slow reader, a rank 0 that never reads its input
 looks just the same, and its job could use up the host's memory or disk.
 
-**Test.** `test_and_if_slurm_allows_no_further_step` in `tests/launch/test_slurm_input.py`. The test after it is expected to fail.
+**Test.** `test_and_if_slurm_allows_no_further_step` in `tests/launch/under_slurm/test_slurm_input.py`. The test after it is expected to fail.
 
 **Cost.** Without further steps, a job with a slow reader and unread input can take 512 MiB on the host of `sluice run`.
 

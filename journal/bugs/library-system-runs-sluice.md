@@ -8,7 +8,7 @@
 
 **Fix.** It also takes the two out of the ranks' variables, under whatever name they are given (`launch/process/program.cpp`). A program that our `mpicc` has built has no MPICH of its own, and still runs on Sluice's library.
 
-**Test.** `test_nor_is_it_if_the_shell_is_set_up_for_another_launcher` in `tests/launch/test_system_library.py`, and the test after it.
+**Test.** `test_nor_is_it_if_the_shell_is_set_up_for_another_launcher` in `tests/launch/options/test_system_library.py`, and the test after it.
 
 **Cost.** If Sluice shares its folder with other libraries that the program finds only by `LD_LIBRARY_PATH`, the program does not start under this option.
 

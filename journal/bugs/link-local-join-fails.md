@@ -6,7 +6,7 @@
 
 **Fix.** A guest drops that name, and uses the interface by which it has reached machine 0.
 
-**Test.** `test_link_local_addresses_on_interfaces_with_different_names` in `tests/launch/test_series.py`.
+**Test.** `test_link_local_addresses_on_interfaces_with_different_names` in `tests/launch/join/test_series.py`.
 
 **Cost.** None.
 

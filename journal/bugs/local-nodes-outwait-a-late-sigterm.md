@@ -9,7 +9,7 @@ If the job had failed, the reader had one second instead of the grace, and no li
 
 **Fix.** Each agent tells the launcher whether the signal came before its ranks' end. If it did for none, the launcher makes it pending again, and the wait for the reader answers it with the grace, as it does without `--local-nodes`.
 
-**Test.** `test_a_late_sigterm_ends_the_wait_of_local_nodes_for_a_stalled_reader` in `tests/launch/test_filters.py`, and the test after it.
+**Test.** `test_a_late_sigterm_ends_the_wait_of_local_nodes_for_a_stalled_reader` in `tests/launch/output/test_filters.py`, and the test after it.
 
 **Cost.** After a failed job with a stalled reader, such a run ends up to `--grace` later.
 

@@ -7,7 +7,7 @@
 **Fix.** It watches for stopped children. 5 s after the silence limit, which leaves other machines the first word, it
 fails the job and kills the agent. It now prints the cause with one machine too, and the ranks do not.
 
-**Test.** `test_the_launcher_notices_where_no_other_machine_can` in `tests/launch/test_stopped.py`.
+**Test.** `test_the_launcher_notices_where_no_other_machine_can` in `tests/launch/failures/test_stopped.py`.
 
 **Cost.** None. An agent that a debugger holds is not reported to its parent, so with no other machine the launcher
 waits until the debugger lets go.

@@ -11,7 +11,7 @@
 in step with the others. Three things release it, because machine 0 may be restarted until the job begins. One is that machine 0 hangs up without an answer, as its kernel does when it is killed
 in the join. Another is [a note](restart-during-a-cut-loses-a-guest.md) which says that it answered nobody. The third is that its host has rebooted, unless [another guest knows better](reboot-lets-a-guest-into-the-next-job.md).
 
-**Test.** `test_so_does_one_that_was_cut_off_for_long` and its three neighbours in `tests/launch/test_series.py`. `test_machine_zero_may_come_back_after_a_loss_of_power` there, and `test_so_may_machine_zero` in `test_join.py`, hold the other side.
+**Test.** `test_so_does_one_that_was_cut_off_for_long` and its three neighbours in `tests/launch/join/test_series.py`. `test_machine_zero_may_come_back_after_a_loss_of_power` there, and `test_so_may_machine_zero` in `test_join.py`, hold the other side.
 
 **Cost.** The join has a new message, and ends a round trip and TCP's delay of an acknowledgement later, which is about 40 ms. A guest that does not hear of a restart of machine 0 [can fail](restart-during-a-cut-loses-a-guest.md).
 

@@ -10,6 +10,6 @@ that loses power before all of them are up is noticed only at `--join-timeout`.
 is what [a cold network](../cold-start.md) cannot bear. They could use the join's network, but an agent listens only on the chosen interface. That has not been built.
 Giving `--join` an address on the links' network avoids the bug.
 
-**Test.** `test_a_machine_that_is_lost_before_its_first_link_is_named_in_time` in `tests/launch/test_interfaces.py`, which is expected to fail.
+**Test.** `test_a_machine_that_is_lost_before_its_first_link_is_named_in_time` in `tests/launch/hosts/test_interfaces.py`, which is expected to fail.
 
 **Closed.** See [naming-a-job](../naming-a-job.md).

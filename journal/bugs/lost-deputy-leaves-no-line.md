@@ -11,7 +11,7 @@
 **Still open** if the ranks of machine 0 are lost along with those two agents, or the second agent is lost after that call. [That can be 12 s](deputy-is-called-too-early.md) before it would have spoken: with the first of three agents killed, and the second 9, 12 or 19 s later, there was no line, and at 6 s there was one. At `1c29f27` the line was out after 11 s. The job still fails.
 Another machine cannot tell an agent that has spoken and left from one that has died, so it would often print the line again.
 
-**Test.** `test_the_cause_is_told_though_the_deputy_is_lost_too` in `tests/launch/hosted.py`. `test_a_third_machine_tells_the_cause_if_the_first_two_are_gone` and `test_the_cause_is_told_if_the_deputy_dies_long_after_the_first_agent` in `tests/launch/test_slurm_second_fault.py` are expected to fail.
+**Test.** `test_the_cause_is_told_though_the_deputy_is_lost_too` in `tests/launch/hosted.py`. `test_a_third_machine_tells_the_cause_if_the_first_two_are_gone` and `test_the_cause_is_told_if_the_deputy_dies_long_after_the_first_agent` in `tests/launch/under_slurm/test_slurm_second_fault.py` are expected to fail.
 
 **Cost.** If machine 1's agent is paused during that call, or the ranks could not make it in time, the line may come twice.
 

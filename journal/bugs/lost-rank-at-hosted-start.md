@@ -24,7 +24,7 @@ The third could be narrowed if a program that calls `exit` with an error stayed 
 
 A `sluice-pmix` that alone is stopped, and a host whose `/proc` hides the launcher, are not watched either.
 
-**Test.** `Arriving` in `tests/launch/hosted.py`, and `tests/launch/test_hydra_arrival.py`. There, `test_even_if_it_is_collected_before_its_sentinel_looks` takes the place of an older kernel, and
+**Test.** `Arriving` in `tests/launch/hosted.py`, and `tests/launch/under_mpiexec/test_hydra_arrival.py`. There, `test_even_if_it_is_collected_before_its_sentinel_looks` takes the place of an older kernel, and
 `test_a_rank_that_ends_before_its_program_is_loaded_ends_the_job` is expected to fail.
 
 **Cost.** One more process for each rank until `MPI_Init` returns. If a task's program has the library and fails without calling `MPI_Init`,

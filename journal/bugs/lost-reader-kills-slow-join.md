@@ -9,7 +9,7 @@ job never ran.
 
 **Fix.** It is blocked from the start, with SIGXFSZ. The ranks get both unblocked, as before.
 
-**Test.** `test_a_slow_join_outlives_its_reader` in `tests/launch/test_own_lines.py`.
+**Test.** `test_a_slow_join_outlives_its_reader` in `tests/launch/output/test_own_lines.py`.
 
 **Cost.** None.
 

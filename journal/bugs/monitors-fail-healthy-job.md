@@ -15,8 +15,8 @@ named pipe that was inherited from the launcher does not count.
 **Still open** for a daemon that has a named pipe open for reading alone, to take commands from it. It looks like a filter, so the run waits 10 s for it and exits with 1.
 
 **Test.** `test_monitors_that_are_never_all_asleep_do_not_fail_the_job` and
-`test_a_named_pipe_that_is_inherited_from_us_makes_no_filter` in `tests/launch/test_filters.py`.
-`test_a_daemon_that_reads_a_named_pipe_is_no_filter` in `tests/launch/test_misjudged.py` is expected to fail.
+`test_a_named_pipe_that_is_inherited_from_us_makes_no_filter` in `tests/launch/output/test_filters.py`.
+`test_a_daemon_that_reads_a_named_pipe_is_no_filter` in `tests/launch/signals/test_misjudged.py` is expected to fail.
 
 **Cost.** Work in the background that sleeps is now taken for a helper even while another rank's filter keeps the launcher
 waiting.

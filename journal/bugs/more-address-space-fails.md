@@ -10,7 +10,7 @@ the watchdog and the progress thread.
 does. A number that the user has set stands. The C library has no such setting for single threads, and fixes it for good once a
 process has over eight heaps. So a program that has that many before `MPI_Init` is not helped.
 
-**Test.** `test_a_job_that_runs_under_one_limit_runs_under_every_higher_one` in `tests/launch/test_confined.py`.
+**Test.** `test_a_job_that_runs_under_one_limit_runs_under_every_higher_one` in `tests/launch/failures/test_confined.py`.
 
 **Cost.** Under `ulimit -v`, the program's own later threads share that heap too, and wait for each other if they allocate much.
 This was not measured. Without a limit nothing changes.

@@ -12,8 +12,8 @@ program, and the job failed when the grace was over.
 **Still open** for a helper with the same id that is linked to MPI itself. If it was started after the program's wrapper, it gets the signal, and the program is killed without a checkpoint.
 
 **Test.** `test_a_helper_in_another_namespace_with_the_same_id_is_not_taken_for_it` in
-`tests/launch/test_wrapped_signals.py`.
-`test_so_does_one_beside_an_mpi_helper_with_the_same_id` in `tests/launch/test_misjudged.py` is expected to fail.
+`tests/launch/signals/test_wrapped_signals.py`.
+`test_so_does_one_beside_an_mpi_helper_with_the_same_id` in `tests/launch/signals/test_misjudged.py` is expected to fail.
 
 **Cost.** None.
 

@@ -11,7 +11,7 @@ Likewise, a `sluice run` below another launcher in a Slurm step of several nodes
 **Fix.** The library follows the nearest launcher (`rank/nearest_launcher.h`), and `MPI_Init` fails if that one cannot be joined, as with
 `mpiexec -pmi-port` and `srun --mpi=none`. `sluice run` takes its place from the step only if no other launcher stands in between.
 
-**Test.** `tests/launch/test_nested.py` and `test_slurm_nested.py`.
+**Test.** `tests/launch/under_mpiexec/test_nested.py` and `test_slurm_nested.py`.
 
 **Cost.** Each rank reads its ancestors' names in `/proc` as it starts.
 

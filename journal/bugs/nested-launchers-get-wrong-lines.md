@@ -10,7 +10,7 @@ an inner PMIx job started was named by its rank in the outer job.
 **Fix.** If the descriptor is gone and the nearest launcher is an srun that serves no PMI, the line says so, and names the options that work. A task is named by the
 variable of the protocol in use.
 
-**Test.** `test_nor_is_it_blamed_on_a_closed_descriptor` and the one after it in `tests/launch/test_slurm_nested.py`, and
+**Test.** `test_nor_is_it_blamed_on_a_closed_descriptor` and the one after it in `tests/launch/under_slurm/test_slurm_nested.py`, and
 `test_it_is_not_named_by_the_variable_of_an_outer_launcher` in `tests/launch/pmix.py`.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ machines. Otherwise it is told to call again, until its `--join-timeout`. That a
 does not know yet, and a join that has just failed. Secondly, machines must run the same commands (`launch/join/same_launch.h`), or have
 the same `--job-name`. Launches that [differ only in variables, directories or input](series-of-equal-commands-mixes.md) can be told apart by that name alone.
 
-**Test.** `Series` in `tests/launch/test_series.py`, and `SameLaunch` among the unit tests.
+**Test.** `Series` in `tests/launch/join/test_series.py`, and `SameLaunch` among the unit tests.
 
 **Cost.** The join's messages have changed. Commands that differ on purpose
 now need `--job-name`. Under `--library system` there is no poll, so a latecomer learns of its mistake only

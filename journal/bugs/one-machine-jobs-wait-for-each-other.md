@@ -8,7 +8,7 @@
 
 **Fix.** A job of one machine shares its node with other steps, as it does when a batch script starts it.
 
-**Test.** `test_jobs_of_one_machine_may_wait_for_each_other` in `tests/launch/test_slurm_input.py`.
+**Test.** `test_jobs_of_one_machine_may_wait_for_each_other` in `tests/launch/under_slurm/test_slurm_input.py`.
 
 **Cost.** Slurm may put several such jobs on one node while another is idle.
 

@@ -10,7 +10,7 @@ killed the ranks at once under `proctrack/pgid`. It is the same at `1c29f27`.
 **Still open.** No process in the script is sent the first two signals, so only a step can get them. With `exec sluice run`, a plain `scancel` and `scancel --batch --signal` each gave a checkpoint.
 So did `srun -N1 -n1 sluice run`, without `--batch`.
 
-**Test.** `test_slurms_signal_reaches_a_batch_job_of_one_node` in `tests/launch/test_slurm_allocation.py` is expected to fail. The test after it shows the way with `exec`.
+**Test.** `test_slurms_signal_reaches_a_batch_job_of_one_node` in `tests/launch/under_slurm/test_slurm_allocation.py` is expected to fail. The test after it shows the way with `exec`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 not enforce (`os/ancestors.h`). It names the agent and the rank. A process that has it is a tool if its nearest launcher is that agent, and the rank is neither itself nor an ancestor. So the
 ranks of a launcher that a rank starts are still refused, and so is a program that the rank becomes by `exec`.
 
-**Test.** `test_so_does_one_that_it_puts_in_the_background` and the one after it, in `tests/launch/test_other_mpi.py`.
+**Test.** `test_so_does_one_that_it_puts_in_the_background` and the one after it, in `tests/launch/options/test_other_mpi.py`.
 
 **Cost.** `ulimit -x` shows that number in a rank and its children. Where the hard limit is not unlimited, the tool is refused as before.
 

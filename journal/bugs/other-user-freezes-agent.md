@@ -11,7 +11,7 @@ which is forked meanwhile cannot inherit the last reference. A timer's signal en
 stuck all the same, as a FUSE file could make it, callers stay in the listener's queue. The job then runs on, but without `sluice status`
 on that machine and without new connections between ranks. `SO_PASSRIGHTS` would be simpler, but needs Linux 6.16.
 
-**Test.** `tests/launch/test_other_users.py`, for the status socket, the ranks' socket, and the socket under another launcher.
+**Test.** `tests/launch/join/test_other_users.py`, for the status socket, the ranks' socket, and the socket under another launcher.
 
 **Cost.** A thread and two descriptors, from the first such caller on, or from when a listener closes. The agent handles SIGURG.
 

@@ -6,7 +6,7 @@
 
 **Fix.** As for [the agent](other-user-freezes-agent.md).
 
-**Test.** `test_a_squatted_name_does_not_freeze_status` in `tests/launch/test_other_users.py`.
+**Test.** `test_a_squatted_name_does_not_freeze_status` in `tests/launch/join/test_other_users.py`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ Waiting for the ranks' own pipes to close would miss a filter below a wrapper th
 in which a filter computes, or our reader is slow, is not counted. After 10 s of other time, or a longer `--grace`, the
 filter is killed, a line names it, and the exit code is 1.
 
-**Test.** `tests/launch/test_filters.py`.
+**Test.** `tests/launch/output/test_filters.py`.
 
 **Cost.** A job whose wrapper leaves a monitor running on the rank's output or error now ends 10 s later, and with 1
 where it ended with 0. We cannot tell such a monitor from a slow filter. One that never stops computing is waited for

@@ -9,7 +9,7 @@ of a false error about its arguments, or hung.
 
 **Fix.** The build has an id, a hash of the sources, and the library compares that with its launcher's.
 
-**Test.** `test_a_library_of_another_build_is_refused` in `tests/launch/test_series.py`.
+**Test.** `test_a_library_of_another_build_is_refused` in `tests/launch/join/test_series.py`.
 
 **Cost.** Builds that differ in any source, even in a comment, refuse each other.
 

@@ -9,7 +9,7 @@ Machine 1's first shot then formed a job with the others' second, and exited wit
 
 **Fix.** The note's name has the address and the port that `--join` gives (`last_job_note` in `launch/join/join.h`).
 
-**Test.** `test_so_it_does_if_another_job_has_run_beside_the_series` in `tests/launch/test_series.py`.
+**Test.** `test_so_it_does_if_another_job_has_run_beside_the_series` in `tests/launch/join/test_series.py`.
 
 **Cost.** Jobs that fail early leave a key for each address, and not one in all, [within the same limit](notes-use-up-the-key-quota.md). A guest whose next launch spells that address differently no longer finds its note.
 

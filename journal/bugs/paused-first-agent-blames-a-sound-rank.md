@@ -9,6 +9,6 @@ Under Open MPI's `mpirun` there was no line. The job failed each time. Without t
 
 **Still open.** No fix was tried. A wait long enough for such a pause would put those ranks' own error beyond 30 s.
 
-**Test.** `test_the_lost_agent_is_named_though_the_first_one_pauses_across_the_verdict` in `tests/launch/test_slurm_second_fault.py` is expected to fail.
+**Test.** `test_the_lost_agent_is_named_though_the_first_one_pauses_across_the_verdict` in `tests/launch/under_slurm/test_slurm_second_fault.py` is expected to fail.
 
 **Ruling.** What is left of this is [a limit of the failure detector](../limits-of-the-verdict.md). The tests above that were expected to fail are gone; `bd9037a` has them.

@@ -8,7 +8,7 @@
 
 **Fix.** After a pause within the silence limit, that time ends 28 s after the agent's last sign of life (`rank/watchdog.cpp`).
 
-**Test.** `test_a_short_pause_of_such_a_rank_fits_into_the_30_s` in `tests/launch/test_slurm_second_fault.py`.
+**Test.** `test_a_short_pause_of_such_a_rank_fits_into_the_30_s` in `tests/launch/under_slurm/test_slurm_second_fault.py`.
 
 **Cost.** None.
 

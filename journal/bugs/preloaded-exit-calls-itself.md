@@ -8,7 +8,7 @@
 
 **Fix.** Each name has its own, which calls that same name (`rank/hosted/exit_code.cpp`).
 
-**Test.** `test_a_preloaded_library_may_have_its_own_way_to_exit` in `tests/launch/test_hydra_ending.py`.
+**Test.** `test_a_preloaded_library_may_have_its_own_way_to_exit` in `tests/launch/under_mpiexec/test_hydra_ending.py`.
 
 **Cost.** None.
 

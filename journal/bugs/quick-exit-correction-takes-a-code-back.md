@@ -8,7 +8,7 @@
 
 **Fix.** Our code carries a mark above its low byte, and only a code with that mark is taken back (`rank/hosted/exit_code.cpp`).
 
-**Test.** `test_and_may_then_give_an_error_code_of_its_own` in `tests/launch/test_hydra_ending.py`.
+**Test.** `test_and_may_then_give_an_error_code_of_its_own` in `tests/launch/under_mpiexec/test_hydra_ending.py`.
 
 **Cost.** A tracer sees the mark in the argument of the last system call. The kernel drops it.
 

@@ -10,7 +10,7 @@ leaf of the tree whose parent refuses connections.
 
 **Fix.** In a job of several machines the rank waits for 20 s too (`rank/watchdog.cpp`). It keeps the shorter wait where the others do: for an agent that has died, unless that is the first of more than two.
 
-**Test.** `test_nor_do_they_leave_before_the_others_have_waited_out_a_silence` in `tests/launch/test_slurm_lost_agent.py`.
+**Test.** `test_nor_do_they_leave_before_the_others_have_waited_out_a_silence` in `tests/launch/under_slurm/test_slurm_lost_agent.py`.
 
 **Cost.** Under another launcher, the ranks of a stopped agent, or of a dead first one, get their error after 21 s, and not 12.
 

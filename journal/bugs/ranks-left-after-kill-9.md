@@ -11,7 +11,7 @@ the reading ends. The library opens its own (`os/output_pipes.h`) and holds them
 survivor can still print while it handles its error.
 
 **Test.** `test_a_wrapped_rank_ends_with_its_launcher_whatever_the_silence_limit` and
-`test_a_rank_that_prints_after_finalize_is_not_left_blocked` in `tests/launch/test_ending.py`.
+`test_a_rank_that_prints_after_finalize_is_not_left_blocked` in `tests/launch/failures/test_ending.py`.
 
 **Cost.** Once `sluice-output` is dead, a process that prints outside MPI dies of SIGPIPE. A program in a PID namespace
 of its own still learns of its agent's death only by silence.

@@ -8,7 +8,7 @@
 
 **Fix.** With the limit off, it waits no longer than the 20 s after which the others give up a machine that refuses connections, and their head start (`rank/watchdog.cpp`). Its error now says that the agent has died, and not that it was silent.
 
-**Test.** `test_the_ranks_of_a_dead_agent_get_their_error_even_without_a_limit` in `tests/launch/test_slurm_lost_agent.py`.
+**Test.** `test_the_ranks_of_a_dead_agent_get_their_error_even_without_a_limit` in `tests/launch/under_slurm/test_slurm_lost_agent.py`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ formed a job with the others' second, which exited with 0.
 
 **Fix.** A guest notes in the kernel's keyring whose roster it has taken, and removes the note if the job ends well. Its next launch repeats that name in its application. Once all are seated, machine 0 refuses those who come from a launch that is so named.
 
-**Test.** `test_a_machine_that_has_missed_its_job_stays_out_of_the_next_after_a_reboot` in `tests/launch/test_series.py`.
+**Test.** `test_a_machine_that_has_missed_its_job_stays_out_of_the_next_after_a_reboot` in `tests/launch/join/test_series.py`.
 
 **Cost.** An application has one more field. A job that fails early leaves one key on each host, which expires at twice `--join-timeout`.
 

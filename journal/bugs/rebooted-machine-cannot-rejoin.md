@@ -8,7 +8,7 @@
 silent for 3 s loses the seat, and the job does not begin meanwhile. One that answers keeps it, and the newcomer is refused as before.
 The guests' sockets also have keepalive, so a dead machine's seat is free after 11 s even if nobody asks for it.
 
-**Test.** The two tests of lost power in `tests/launch/test_series.py`.
+**Test.** The two tests of lost power in `tests/launch/join/test_series.py`.
 
 **Cost.** One more kind of message in the join. A guest that is cut off for 11 s has to call again, which it does by itself.
 

@@ -10,7 +10,7 @@
 **Fix.** It also counts a library that defines a thread-local variable which the program imports (`redirect/static_tls.cpp`). It does not count every library, since the program's
 children inherit the setting and lose that much of each stack. So a variable that only another library reaches in the static block still needs `GLIBC_TUNABLES` set by hand, and the loader's error says which library has it.
 
-**Test.** `test_so_it_does_if_only_the_program_uses_that_storage` and the one after it, in `tests/launch/test_other_mpi.py`.
+**Test.** `test_so_it_does_if_only_the_program_uses_that_storage` and the one after it, in `tests/launch/options/test_other_mpi.py`.
 
 **Cost.** Each command under the recipe reads its own table of dynamic symbols once for each library that has such storage.
 

@@ -12,8 +12,8 @@ did one whose library had 3,000 bytes of such storage. With 1,500 bytes it ran.
 
 **Still open** for a program that is started as `ld.so ./program`. It fails to load, since the loader's own options are gone by the time it would be started again.
 
-**Test.** `test_the_recipe_lets_a_library_have_much_thread_local_storage` and the one after it, in `tests/launch/test_other_mpi.py`.
-`test_and_if_the_loader_is_named_before_the_program` in `tests/launch/test_other_mpi.py` is expected to fail.
+**Test.** `test_the_recipe_lets_a_library_have_much_thread_local_storage` and the one after it, in `tests/launch/options/test_other_mpi.py`.
+`test_and_if_the_loader_is_named_before_the_program` in `tests/launch/options/test_other_mpi.py` is expected to fail.
 
 **Cost.** Every command under the recipe reads the headers of its libraries once more. A program that needs the room is loaded twice, and its children inherit the setting.
 

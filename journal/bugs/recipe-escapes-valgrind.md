@@ -9,7 +9,7 @@ unchecked and exited with 0.
 
 **Fix.** It does so only if that program is the file that the kernel runs. Under such a tool the program loads if it fits into the loader's reserve, and otherwise fails with the loader's error.
 
-**Test.** `test_the_recipe_takes_no_program_out_of_valgrind` in `tests/launch/test_other_mpi.py`.
+**Test.** `test_the_recipe_takes_no_program_out_of_valgrind` in `tests/launch/options/test_other_mpi.py`.
 
 **Cost.** Under Valgrind, a program that needs more room needs `GLIBC_TUNABLES` set by hand.
 

@@ -8,7 +8,7 @@
 
 **Fix.** That of [first-sigterm-drops-finished-output](first-sigterm-drops-finished-output.md).
 
-**Test.** `test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace` in `tests/launch/test_output.py` also sends the signal that stands for a relayed SIGTERM. With the grace taken out of the last wait, it fails for each of the two signals.
+**Test.** `test_a_first_sigterm_after_the_job_leaves_a_slow_reader_the_grace` in `tests/launch/output/test_output.py` also sends the signal that stands for a relayed SIGTERM. With the grace taken out of the last wait, it fails for each of the two signals.
 
 **Cost.** None.
 

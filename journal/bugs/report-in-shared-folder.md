@@ -9,7 +9,7 @@ report replace a private file through a link.
 stranger's FIFO in a sticky folder is not written to. In such a folder a placeholder holds the report's name from the
 start, because only a file's owner can replace it there.
 
-**Test.** The class `SharedFolder` in `tests/launch/test_report_file.py`.
+**Test.** The class `SharedFolder` in `tests/launch/output/test_report_file.py`.
 
 **Cost.** In a sticky folder the report exists while the job runs, with a null `exit_code`. A user who takes the name
 before the job starts can still have it refused, but at once and with a clear line.

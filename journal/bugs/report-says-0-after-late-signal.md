@@ -8,7 +8,7 @@ report as it was.
 **Fix.** Just before it exits with anything but 0, the launcher compares the report with its exit code, and corrects the
 code and the cause.
 
-**Test.** `test_a_signal_after_it_was_written_is_added_to_it` in `tests/launch/test_report_file.py`.
+**Test.** `test_a_signal_after_it_was_written_is_added_to_it` in `tests/launch/output/test_report_file.py`.
 
 **Cost.** A failed run reads its report once.
 

@@ -9,7 +9,7 @@ descriptor. A report for any stream waits in memory until the ranks' output has 
 (`launch/report/report_delivery.h`), so it mixes with no line and has the final exit code.
 
 **Test.** `test_on_standard_output_it_follows_the_ranks_lines_and_is_not_overwritten` and
-`test_on_a_stream_it_knows_of_lost_output` in `tests/launch/test_report_file.py`.
+`test_on_a_stream_it_knows_of_lost_output` in `tests/launch/output/test_report_file.py`.
 
 **Cost.** Such a report comes only after a slow reader has taken the ranks' output. It waits in a memfd, so `ulimit -f`
 applies to it.

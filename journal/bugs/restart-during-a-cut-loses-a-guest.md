@@ -12,7 +12,7 @@ It also did if machine 0 was the one that was cut off. Cuts of up to 7 s did no 
 **Still open.** The next launch cannot read the note if it runs as another user or in another user namespace, or where a container forbids keyrings, as Docker does by default. None is left if [most of the user's quota of keys](notes-use-up-the-key-quota.md) is in use. The guest then fails as before.
 That takes both faults within one join, and loses no work.
 
-**Test.** `test_machine_zero_may_be_restarted_during_a_cut` in `tests/launch/test_series.py`. The test after it is expected to fail.
+**Test.** `test_machine_zero_may_be_restarted_during_a_cut` in `tests/launch/join/test_series.py`. The test after it is expected to fail.
 
 **Cost.** A launch that is killed in the join leaves a key, which expires at twice `--join-timeout`. If its script goes on to an equal command, a guest that was cut off now [joins that](series-of-equal-commands-mixes.md), as the others do.
 

@@ -9,7 +9,7 @@ The job failed, and printed no cause.
 is suspended. Unless it is refused, machine 0 speaks. Speaking after every timeout would print two lines when only
 machine 0 had been stopped.
 
-**Test.** `test_so_does_one_whose_second_machine_stays_suspended` in `tests/launch/test_silence_limit.py`.
+**Test.** `test_so_does_one_whose_second_machine_stays_suspended` in `tests/launch/failures/test_silence_limit.py`.
 
 **Cost.** If machine 1 has spoken and left, and a firewall hides the refusal, there are two lines.
 

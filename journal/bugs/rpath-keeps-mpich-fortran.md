@@ -10,7 +10,7 @@ called `libmpifort.so.12`, and Sluice had nothing of that name.
 
 **Fix.** Both names are redirected, and the second is also a link in Sluice's folder.
 
-**Test.** `test_the_recipe_replaces_the_fortran_library_under_either_name` in `tests/launch/test_other_mpi.py`. It gets the second name by
+**Test.** `test_the_recipe_replaces_the_fortran_library_under_either_name` in `tests/launch/options/test_other_mpi.py`. It gets the second name by
 editing a Debian binary. No program that was built against another distribution's MPICH was tried.
 
 **Cost.** A program that needs a symbol which Debian's MPICH 4.0 lacks, as one from another Fortran compiler may, now fails with the loader's error.

@@ -8,7 +8,7 @@ had followed our recipe. It exited with 0, and nobody was told that none of the 
 **Fix.** The recipe also names `libsluice-redirect.so` in `LD_AUDIT`. The loader asks it about each library, and it answers with
 Sluice's wherever MPICH's is wanted. A job script that still sets only `LD_LIBRARY_PATH` is as before: no code of ours runs then.
 
-**Test.** `test_the_recipe_for_other_launchers_overrides_an_rpath` in `tests/launch/test_other_mpi.py`, which follows the document.
+**Test.** `test_the_recipe_for_other_launchers_overrides_an_rpath` in `tests/launch/options/test_other_mpi.py`, which follows the document.
 
 **Cost.** A second variable, and a second copy of the C library in each command that is started with it.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It is also used if Slurm has not named this host as a node, in `SLURMD_NODENAME`.
 
-**Test.** `test_a_job_of_one_machine_runs_on_a_node` in `tests/launch/test_slurm_allocation.py`.
+**Test.** `test_a_job_of_one_machine_runs_on_a_node` in `tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** Such a job is now a step, and rank 0's input is a pipe and not the terminal. `--local-nodes 1` gives the
 old behaviour.

@@ -8,7 +8,7 @@
 
 **Fix.** They are dropped if a batch script's `slurmstepd`, or an `salloc`, is nearer among our ancestors than any step's.
 
-**Test.** `test_a_job_that_was_submitted_from_a_step_spreads_over_its_own_nodes` in `tests/launch/test_slurm_allocation.py`.
+**Test.** `test_a_job_that_was_submitted_from_a_step_spreads_over_its_own_nodes` in `tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** None.
 

@@ -13,7 +13,7 @@ dead filter.
 is left between, that one takes it. Once the agent has had such a signal, the library forgives a SIGPIPE from a standard
 stream (`rank/lost_filter.h`). Either loss makes the exit code 128 plus the signal, with a line.
 
-**Test.** The first four tests in `tests/launch/test_wrapped_signals.py`.
+**Test.** The first four tests in `tests/launch/signals/test_wrapped_signals.py`.
 
 **Cost.** A program that prints through a filter has a handler for SIGPIPE, and without a signal dies of it 1 s later than
 before. The shared memory has two more flags. Under other launchers and on the system's MPICH, a dead filter

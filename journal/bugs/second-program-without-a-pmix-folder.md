@@ -13,11 +13,11 @@ outlives the program and goes with the task.
 **Still open** if each program has a PID namespace of its own and no folder. It then shares nothing with its task but the standard streams. In a folder such as `/tmp` nobody would remove a claim, and
 an old one could refuse a sound job. The launcher's own store will not do, since what a second program finds there varies from run to run.
 
-**Test.** `test_a_second_program_is_refused_also_without_the_launchers_folder` in `tests/launch/test_nested.py`. The test after it is expected to fail.
+**Test.** `test_a_second_program_is_refused_also_without_the_launchers_folder` in `tests/launch/under_mpiexec/test_nested.py`. The test after it is expected to fail.
 
 **Cost.** Under a PMIx launcher, `ulimit -x` in a task's script shows a huge number after its program has run.
 
 **What failed on the way.** A lock on one byte of the standard streams did refuse the second program, also from a container. It was taken out again, because it would block for ever a sound program that locks
 the whole of its output with `lockf`, and any process of the host that locks `/dev/null`.
 
-**Review.** It was read, and `tests/launch/test_nested.py` was run. The claim stops at the first ancestor that is not of the task, so it reaches neither the launcher nor the user's shell, and it differs for each job and rank. No new case was tried.
+**Review.** It was read, and `tests/launch/under_mpiexec/test_nested.py` was run. The claim stops at the first ancestor that is not of the task, so it reaches neither the launcher nor the user's shell, and it differs for each job and rank. No new case was tried.

@@ -12,7 +12,7 @@ job printed "exited with code 5 while the job was starting", and under `srun --m
 **Still open** if the sentinel gets no turn between the `execv` and the rank's end. It then takes an exit code other than 0 for a failed start.
 
 **Test.** `test_a_program_that_has_become_another_may_return_any_code` in `tests/launch/hosted.py`, under all four launchers.
-`test_a_sentinel_that_misses_an_execv_sees_no_failed_start` in `tests/launch/test_misjudged.py` is expected to fail.
+`test_a_sentinel_that_misses_an_execv_sees_no_failed_start` in `tests/launch/signals/test_misjudged.py` is expected to fail.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ over.
 
 **Fix.** The allowance is gone. Commands agree word for word, or the machines have the same `--job-name`.
 
-**Test.** `test_a_command_that_ends_in_the_others_is_another_launch` in `tests/launch/test_series.py`, and
+**Test.** `test_a_command_that_ends_in_the_others_is_another_launch` in `tests/launch/join/test_series.py`, and
 `SameLaunch.WhatSeemsAWrapperMayBeAStepOfASeries`.
 
 **Cost.** A job that has `strace` or another wrapper on only some machines ran at `1c29f27`. It is now refused at its start, with a line that says to

@@ -8,7 +8,7 @@
 
 **Fix.** The program's path is compared like any other word. Machines that keep it in different places say so with `--job-name`.
 
-**Test.** The two tests with "folders_of_a_series" in their names, in `tests/launch/test_series.py`.
+**Test.** The two tests with "folders_of_a_series" in their names, in `tests/launch/join/test_series.py`.
 
 **Cost.** A job that has its program in different folders, or different builds in `avx2/` and `avx512/`, needs `--job-name`, and is told so.
 

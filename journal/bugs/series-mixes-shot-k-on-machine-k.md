@@ -10,7 +10,7 @@ are also the words of a series in which machine 1 is a job ahead.
 
 **Fix.** Commands must agree word for word, at first [apart from a wrapper in front](series-command-passes-for-wrapper.md). Machines whose commands differ on purpose say so with `--job-name`.
 
-**Test.** The three tests with "as_far_as" in their names, in `tests/launch/test_series.py`, and `SameLaunch` among the unit tests.
+**Test.** The three tests with "as_far_as" in their names, in `tests/launch/join/test_series.py`, and `SameLaunch` among the unit tests.
 
 **Cost.** A job whose machines have their own number or host name in a word ran at `1c29f27`. It is now refused at its start, with a line that
 says to give `--job-name`. Our own audit and the benchmark at scale are such jobs.

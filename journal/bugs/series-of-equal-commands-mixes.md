@@ -29,7 +29,7 @@ that fails, although `sluice run` promises to leave nothing, and a host without 
 
 So the user has to say which job is meant, with `--job-name`. Demanding that of every job would close the hole only for those who then vary the name, and would refuse the usual command line.
 
-**Test.** `test_launches_that_differ_only_in_a_variable_form_no_job` in `tests/launch/test_series.py` is expected to fail. The test after it is its healthy twin.
+**Test.** `test_launches_that_differ_only_in_a_variable_form_no_job` in `tests/launch/join/test_series.py` is expected to fail. The test after it is its healthy twin.
 
 **Review.** Of an earlier and shorter form of the argument, which was only read. It holds for variables and input. Working directories could be compared, but that would refuse each job whose machines have scratch folders of their own.
 

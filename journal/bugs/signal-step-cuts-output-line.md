@@ -8,7 +8,7 @@
 
 **Fix.** Its output goes into memory, where only the nodes' confirmations are looked for.
 
-**Test.** `test_what_a_signals_step_prints_is_not_mixed_into_the_output` in `tests/launch/test_slurm_allocation.py`.
+**Test.** `test_what_a_signals_step_prints_is_not_mixed_into_the_output` in `tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** srun's reason for a failed step is not shown.
 

@@ -15,8 +15,8 @@ program from a later process by the time of its start.
 Without those descriptors, `MPI_Init` refuses it with a line.
 
 **Test.** `test_a_program_in_a_pid_namespace_of_its_own` and `test_more_wrappers_than_the_launcher_has_descriptors_to_spare`
-in `tests/launch/test_wrapped_signals.py`.
-`test_a_program_that_a_daemon_starts_gets_its_signal` in `tests/launch/test_misjudged.py` is expected to fail.
+in `tests/launch/signals/test_wrapped_signals.py`.
+`test_a_program_that_a_daemon_starts_gets_its_signal` in `tests/launch/signals/test_misjudged.py` is expected to fail.
 
 **Cost.** The agent reads a few more files of `/proc` for each wrapped rank, once.
 

@@ -9,7 +9,7 @@ nothing was said when the grace ran out either, whatever the exit code.
 
 **Fix.** A first SIGTERM after the job leaves the reader the grace with any exit code. So does one during the job in an allocation, unless the job has died of it. The loss is told unless the line would have to wait for a stalled reader.
 
-**Test.** `test_so_it_does_if_the_ranks_exit_with_a_code_of_their_own` in `tests/launch/test_output.py`. `test_and_the_loss_is_told_if_that_runs_out` and the test after it in `test_slurm_allocation.py`.
+**Test.** `test_so_it_does_if_the_ranks_exit_with_a_code_of_their_own` in `tests/launch/output/test_output.py`. `test_and_the_loss_is_told_if_that_runs_out` and the test after it in `test_slurm_allocation.py`.
 
 **Cost.** With a stalled reader, a failed run also ends up to `--grace` after a first SIGTERM. A second one ends it at once.
 

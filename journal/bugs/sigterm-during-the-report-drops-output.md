@@ -9,7 +9,7 @@ exit code was 1. Without Slurm, a SIGTERM at that moment left a slow reader one 
 
 **Fix.** If the write ends in time and the signal was a first SIGTERM, that signal is made pending again. The waits for filters and for the reader then answer it with the grace.
 
-**Test.** `test_a_first_sigterm_during_a_slow_report_leaves_filters_and_readers_the_grace` in `tests/launch/test_filters.py`.
+**Test.** `test_a_first_sigterm_during_a_slow_report_leaves_filters_and_readers_the_grace` in `tests/launch/output/test_filters.py`.
 
 **Cost.** With a stalled filter or reader, such a run ends up to `--grace` later.
 

@@ -9,7 +9,7 @@ with a line and exit code 1.
 
 **Fix.** A first SIGTERM only limits the wait to the grace.
 
-**Test.** `test_sigterm_leaves_a_filter_the_grace` in `tests/launch/test_filters.py`.
+**Test.** `test_sigterm_leaves_a_filter_the_grace` in `tests/launch/output/test_filters.py`.
 
 **Cost.** None.
 

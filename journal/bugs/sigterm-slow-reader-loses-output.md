@@ -12,7 +12,7 @@ ranks had not finished.
 that wait.
 
 **Test.** `test_a_slow_reader_does_not_fail_local_nodes_that_have_finished_after_sigterm` and `test_a_second_signal_ends_that_wait` in
-`tests/launch/test_own_lines.py`.
+`tests/launch/output/test_own_lines.py`.
 
 **Cost.** None.
 

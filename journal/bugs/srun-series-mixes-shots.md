@@ -10,7 +10,7 @@ launches of one step have the same numbers.
 
 **Fix.** The step is a term of the join by itself. Only a name that the user gives stands for the commands.
 
-**Test.** `test_different_launches_of_one_step_form_no_job` in `tests/launch/test_slurm.py`.
+**Test.** `test_different_launches_of_one_step_form_no_job` in `tests/launch/under_slurm/test_slurm.py`.
 
 **Cost.** Machines of one step whose commands differ on purpose need `--job-name`, and are told so. A series of [equal
 commands](series-of-equal-commands-mixes.md) can still mix.

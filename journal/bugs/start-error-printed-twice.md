@@ -10,7 +10,7 @@ errors of the start had no such choice at all, and took turns by a timer.
 launcher's process on that host has ended, or for 30 s. A claim that another user holds does not count. Different hosts still take
 turns by the timer, since they have no way to reach each other yet.
 
-**Test.** `test_a_host_prints_one_line_however_slow_the_launcher_is_to_end_the_job` in `tests/launch/test_hydra_start.py`.
+**Test.** `test_a_host_prints_one_line_however_slow_the_launcher_is_to_end_the_job` in `tests/launch/under_mpiexec/test_hydra_start.py`.
 
 **Cost.** One more process on a host, while a failed start is being ended.
 

@@ -12,7 +12,7 @@ rank could not see in `/proc`, because that rank had a PID namespace of its own.
 **Still open** for a wait of over 20 s. Until it ends, no other machine can tell it from a stop, and a stop must be reported within 30 s. The longest
 wait that we have measured under a real quota was 14 s.
 
-**Test.** `test_nor_is_an_agent_by_other_machines` and `test_nor_by_ranks_that_cannot_see_it` in `tests/launch/test_starved.py`, and
+**Test.** `test_nor_is_an_agent_by_other_machines` and `test_nor_by_ranks_that_cannot_see_it` in `tests/launch/failures/test_starved.py`, and
 `LinkVerdict.AWaitForAProcessorIsOnlyDelayUntilTheDeadline`. The simulator draws no starvation. The test in `tests/launch/long_starved.py`, which `make test-verdict` runs, is expected to fail.
 
 **Cost.** Pongs and greetings have a new flag. A cut of 11.5 to 20 s is survived if it heals within 5 s of such a wait. A rank in a PID namespace of its own may notice a

@@ -11,8 +11,8 @@ line, and the watch goes on.
 
 **Still open** for a firewall that answers with a refusal, which looks like the job's end.
 
-**Test.** `test_a_lost_link_is_not_the_jobs_end` in `tests/launch/test_watch.py`.
-`test_nor_is_a_firewalls_refusal` in `tests/launch/test_watch.py` is expected to fail.
+**Test.** `test_a_lost_link_is_not_the_jobs_end` in `tests/launch/output/test_watch.py`.
+`test_nor_is_a_firewalls_refusal` in `tests/launch/output/test_watch.py` is expected to fail.
 
 **Cost.** A watch does not end by itself if machine 0's host is switched off as the job ends.
 

@@ -11,4 +11,4 @@ The Slurm of the tests tracks processes by their group; one that uses cgroups wa
 
 **Still open.** No fix was tried. The job fails, and its line is printed.
 
-**Test.** `test_a_stopped_agent_ends_though_the_launcher_has_killed_its_ranks` in `tests/launch/test_slurm_lost_agent.py` is expected to fail.
+**Test.** `test_a_stopped_agent_ends_though_the_launcher_has_killed_its_ranks` in `tests/launch/under_slurm/test_slurm_lost_agent.py` is expected to fail.

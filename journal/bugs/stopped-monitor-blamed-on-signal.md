@@ -14,8 +14,8 @@ before.
 
 **Still open** if `sluice run` gets SIGTERM while the stopped monitor leaves. The exit code is then 143. A SIGUSR1 at that moment does no harm.
 
-**Test.** `test_nor_is_one_that_its_wrapper_stops_after_a_signal` in `tests/launch/test_wrapped_signals.py`.
-`test_nor_is_a_monitor_that_was_leaving_already` in `tests/launch/test_misjudged.py` is expected to fail.
+**Test.** `test_nor_is_one_that_its_wrapper_stops_after_a_signal` in `tests/launch/signals/test_wrapped_signals.py`.
+`test_nor_is_a_monitor_that_was_leaving_already` in `tests/launch/signals/test_misjudged.py` is expected to fail.
 
 **Cost.** The launcher does not notice a filter that was started after `MPI_Init`, got a signal before the ranks had ended, and dies
 of it only afterwards.

@@ -8,7 +8,7 @@
 
 **Fix.** The shorter wait is only for an agent that had a heartbeat until it died, and counts from its death (`rank/watchdog.cpp`).
 
-**Test.** `test_nor_if_the_agent_is_killed_in_that_silence` in `tests/launch/test_slurm_second_fault.py`.
+**Test.** `test_nor_if_the_agent_is_killed_in_that_silence` in `tests/launch/under_slurm/test_slurm_second_fault.py`.
 
 **Cost.** The ranks of such an agent get their error after 21 s. So may those of any dead agent, if they were paused as it died. A launcher that kills at a bad exit can then kill them first. After a sudden death they get it about 0.3 s later than they did.
 

@@ -10,7 +10,7 @@ there for a whole round trip, and all of them may call at once.
 **Fix.** The ports share the 256. During the join nobody is accepted at the links' port, so the join's port has them all, and no spare places beyond. After it, the
 links' port has 192 and the join's port the rest.
 
-**Test.** `test_they_hold_at_most_256_sockets` and the two after it in `tests/launch/test_crowds.py`.
+**Test.** `test_they_hold_at_most_256_sockets` and the two after it in `tests/launch/join/test_crowds.py`.
 
 **Cost.** If more than 255 machines call within one round trip, some push each other out and call again, which takes up to 0.6 s for each try in a job of 1,000.
 A flood from its own address pushes out a call of `sluice status --join` sooner than before.

@@ -9,7 +9,7 @@ descriptors back from strangers. The join's port had no timer.
 **Fix.** Strangers at a port get a sixteenth of the limit at most, and 10 s. Those at all ports are hung up on when the join is over,
 before the report is written, and when a rank's pipes, a dial or an accept find no descriptor.
 
-**Test.** `tests/launch/test_crowds.py`.
+**Test.** `tests/launch/join/test_crowds.py`.
 
 **Cost.** One descriptor for each door's timer.
 

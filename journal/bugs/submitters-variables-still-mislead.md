@@ -9,7 +9,7 @@ was refused as "started by srun", and a `sluice run` that had been made a daemon
 
 **Fix.** `sluice run` and the library ask `os::is_in_a_slurm_jobs_own_shell`, which falls back on the ancestors of `SLURM_TASK_PID`. Inside a PID namespace it cannot tell, and the variables are believed.
 
-**Test.** The two tests after `test_a_job_that_was_submitted_from_a_step_spreads_over_its_own_nodes` in `tests/launch/test_slurm_allocation.py`.
+**Test.** The two tests after `test_a_job_that_was_submitted_from_a_step_spreads_over_its_own_nodes` in `tests/launch/under_slurm/test_slurm_allocation.py`.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@
 **Fix.** The job has started when its first PMI barrier ends, and the kernel names the sender of a rank's first request. The
 machines tell each other of a SIGTERM. Signals then follow the same rules with both libraries.
 
-**Test.** `test_a_program_on_the_systems_mpich` in `tests/launch/test_wrapped_signals.py`.
+**Test.** `test_a_program_on_the_systems_mpich` in `tests/launch/signals/test_wrapped_signals.py`.
 
 **Cost.** The machines of such a job have one more kind of message. A program that never calls `MPI_Init` gets SIGUSR1 and
 SIGUSR2 only if it has a handler.

@@ -8,7 +8,7 @@
 
 **Fix.** `MPI_Init` leaves a mapping of its own as a mark, which stays (`os/ancestors.h`).
 
-**Test.** `test_so_does_one_that_it_starts_after_finalize` in `tests/launch/test_other_mpi.py`.
+**Test.** `test_so_does_one_that_it_starts_after_finalize` in `tests/launch/options/test_other_mpi.py`.
 
 **Cost.** One page of address space in each rank.
 

@@ -13,7 +13,7 @@ Linux interrupts some calls of a process that it begins to trace. It also queues
 
 **Fix.** The keeper is gone. A wrapper is traced only once its job has failed (`launch/hosted/exit_trap.h`).
 
-**Test.** `test_nor_while_it_waits_for_its_program` and `test_a_wrapper_may_pause_all_that_its_program_has_started`, in `tests/launch/test_slurm_wrappers.py`, failed with the keeper's second version.
+**Test.** `test_nor_while_it_waits_for_its_program` and `test_a_wrapper_may_pause_all_that_its_program_has_started`, in `tests/launch/under_slurm/test_slurm_wrappers.py`, failed with the keeper's second version.
 `test_the_wrapper_of_a_sound_job_is_not_traced_while_it_works` and `test_nor_is_one_that_reads_what_our_tracer_prints` are for its first.
 
 **Cost.** What the keeper cured is [open again](all-ranks-vanish-with-0.md), as at `1c29f27`: `srun` can exit with 0 if wrappers hide the codes, and all ranks or all agents are killed at once.

@@ -9,7 +9,7 @@
 **Fix.** They are compared only over as many words as machine 0 has. Since [commands must agree word for word](series-mixes-shot-k-on-machine-k.md),
 each guest is compared with machine 0 alone. Machines with different wrappers [now need `--job-name`](series-command-passes-for-wrapper.md).
 
-**Test.** `test_each_machine_may_have_another_wrapper` in `tests/launch/test_series.py`.
+**Test.** `test_each_machine_may_have_another_wrapper` in `tests/launch/join/test_series.py`.
 
 **Cost.** None.
 

@@ -14,7 +14,7 @@ its own process. So nobody knew of a filter that began after the first moment, o
 also looks whether a rank's standard output or error has lost its reader. A step that exits at once, below a shell that has collected the filter and hides its end,
 [can still be missed](filter-fails-unnoticed.md).
 
-**Test.** `test_a_signal_that_kills_the_filter_of_a_step_without_mpi_is_no_success` and the one after it, in `tests/launch/test_filters.py`.
+**Test.** `test_a_signal_that_kills_the_filter_of_a_step_without_mpi_is_no_success` and the one after it, in `tests/launch/output/test_filters.py`.
 
 **Cost.** That of the looks, which is in [filter-fails-unnoticed](filter-fails-unnoticed.md).
 

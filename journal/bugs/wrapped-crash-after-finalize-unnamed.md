@@ -9,7 +9,7 @@ the agent did not ask how the program itself had ended once the job had finalize
 
 **Fix.** It asks then too. The crash counts if the wrapper has passed its code on, so a wrapper can still forgive it.
 
-**Test.** `test_killed` and `test_a_wrapper_may_forgive_a_crash_after_finalize` in `tests/launch/test_stages.py`.
+**Test.** `test_killed` and `test_a_wrapper_may_forgive_a_crash_after_finalize` in `tests/launch/failures/test_stages.py`.
 
 **Cost.** None. Before Linux 6.15 the agent cannot learn the signal, and the job exits with the wrapper's code and no line.
 

@@ -11,7 +11,7 @@ a wrapper that does nothing but wait for it. The second rule covers an interpret
 between two others. It needs `/proc/PID/wchan`, and does not see past a wrapper that waits in another way, as `timeout` does.
 Ranks under other launchers look in the same way.
 
-**Test.** `EveryStage` in `tests/launch/test_stages.py` kills, stops and delays a rank at five stages, below no, one and two
+**Test.** `EveryStage` in `tests/launch/failures/test_stages.py` kills, stops and delays a rank at five stages, below no, one and two
 wrappers. `OtherChildrenOfAWrapper` shows which children may stop.
 
 **Cost.** A few reads of `/proc` for each rank, twice a second in those stages. With thousands of ranks on a machine it looks

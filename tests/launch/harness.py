@@ -16,7 +16,7 @@ from pathlib import Path
 import processes
 from job_test import HYDRA, SANITIZERS, SLUICE, exit_code_of_tcp_check, free_port, scratch_folder
 
-HERE = Path(__file__).resolve().parent
+PROGRAMS = Path(__file__).resolve().parent / "programs"
 SECRET = "open-sesame-7f3a"
 FATAL = "sluice: job-fatal error: "
 PATIENCE = 60  # seconds; only a hang takes this long
@@ -31,7 +31,7 @@ def subject():
     atexit.register(shutil.rmtree, directory)
     program = f"{directory}/subject"
     flags = [f"-fsanitize={SANITIZERS}"] if SANITIZERS else []
-    subprocess.run(["mpicc.mpich", *flags, HERE / "subject.c", "-o", program], check=True)
+    subprocess.run(["mpicc.mpich", *flags, PROGRAMS / "subject.c", "-o", program], check=True)
     return program
 
 

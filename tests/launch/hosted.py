@@ -1,4 +1,4 @@
-"""What must hold when another launcher starts the ranks. test_hydra*.py and test_slurm*.py run it."""
+"""What must hold when another launcher starts the ranks. under_mpiexec/ and under_slurm/ run it."""
 
 import json
 import os

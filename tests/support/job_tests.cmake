@@ -28,9 +28,13 @@ function(sluice_python_test name what)
 endfunction()
 
 # sluice_job_tests(MODULE CLASS PROCESSORS [EXCEPT_METHOD...]) registers each test method of a
-# Python class as the test FOLDER.MODULE.CLASS.METHOD, less the "test_" prefixes.
-function(sluice_job_tests module class processors)
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS test_${module}.py)
+# Python class as the test FOLDER.MODULE.CLASS.METHOD, less the "test_" prefixes. MODULE may
+# begin with a subfolder, which is no part of the name.
+function(sluice_job_tests path class processors)
+  cmake_path(GET path FILENAME module)
+  cmake_path(REPLACE_FILENAME path test_${module})
+  string(REPLACE / . python_module ${path})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path}.py)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME folder)
   if(processors EQUAL whole_machine)
     set(properties LABELS whole_machine)
@@ -41,7 +45,7 @@ function(sluice_job_tests module class processors)
   if(SLUICE_SANITIZE AND folder STREQUAL e2e)
     set(seconds 600) # some run nine jobs in a row
   endif()
-  file(STRINGS test_${module}.py lines REGEX "^class |^    def test_")
+  file(STRINGS ${path}.py lines REGEX "^class |^    def test_")
   foreach(line IN LISTS lines)
     if(line MATCHES "^class ([A-Za-z]+)")
       set(current_class ${CMAKE_MATCH_1})
@@ -49,7 +53,7 @@ function(sluice_job_tests module class processors)
       set(method ${CMAKE_MATCH_1})
       if(NOT method IN_LIST ARGN)
         sluice_python_test(${folder}.${module}.${class}.${method}
-                           test_${module}.${class}.test_${method} PROCESSORS ${processors}
+                           ${python_module}.${class}.test_${method} PROCESSORS ${processors}
                            TIMEOUT ${seconds} SKIP_REGULAR_EXPRESSION "OK \\(skipped" ${properties})
       endif()
     endif()

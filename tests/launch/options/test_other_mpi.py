@@ -8,7 +8,7 @@ import sys
 import unittest
 from pathlib import Path
 
-from harness import HERE, LaunchTest, endless_input, subject, wait_until, with_nothing_inherited
+from harness import PROGRAMS, LaunchTest, endless_input, subject, wait_until, with_nothing_inherited
 from job_test import BUILD, HYDRA, SANITIZED, SLUICE, SOURCE, scratch_folder
 from open_bug import open_bug
 
@@ -25,7 +25,7 @@ class OtherMpi(LaunchTest):
                 "rpath": ["mpicc.mpich", cls.rpath],
                 "static": ["mpicc.mpich", library, "-lm", "-l:libhwloc.so.15", "-l:libucp.so.0",
                            "-l:libucs.so.0", "-Wl,--as-needed"]}.items():
-            subprocess.run([command[0], HERE / "subject.c", "-o", cls.built / name, *command[1:]],
+            subprocess.run([command[0], PROGRAMS / "subject.c", "-o", cls.built / name, *command[1:]],
                            check=True)
 
     def assert_refused_everywhere(self, words, *command):
@@ -168,7 +168,7 @@ class OtherMpi(LaunchTest):
     @unittest.skipIf(SANITIZED, "the program has no sanitizer")
     def test_the_recipe_replaces_the_fortran_library_under_either_name(self):
         debians, others = self.directory / "debians", self.directory / "others"
-        subprocess.run(["mpifort.mpich", HERE / "row.f90", "-o", debians, self.rpath], check=True)
+        subprocess.run(["mpifort.mpich", PROGRAMS / "row.f90", "-o", debians, self.rpath], check=True)
         others.write_bytes(debians.read_bytes().replace(b"libmpichfort.so.12", b"libmpifort.so.12\0\0"))
         others.chmod(0o755)
         for program in debians, others:

@@ -1,7 +1,7 @@
 """Ranks that are slow or lost before MPI_Init, under Open MPI's mpirun."""
 
 import hosted
-import test_open_mpirun
+from under_mpiexec import test_open_mpirun
 
 
 class OpenMpirun(hosted.Arriving, test_open_mpirun.OpenMpirunTest):

@@ -7,7 +7,7 @@ import unittest
 
 import hosted
 import hydra
-from harness import HERE, LaunchTest, subject, sums
+from harness import PROGRAMS, LaunchTest, subject, sums
 from job_test import HYDRA, SANITIZED
 from processes import wait_until
 
@@ -56,7 +56,7 @@ class Mpiexec(hosted.EndingWithGrace, hydra.HydraTest):
 @unittest.skipUnless(PREFIX and not SANITIZED, "it needs TEST_MPICH_5")
 class Library(LaunchTest):
     def build(self, compiler):
-        command = [f"{PREFIX}/bin/{compiler}", HERE / "subject.c", f"-Wl,-rpath,{PREFIX}/lib"]
+        command = [f"{PREFIX}/bin/{compiler}", PROGRAMS / "subject.c", f"-Wl,-rpath,{PREFIX}/lib"]
         subprocess.run(command, cwd=self.directory, env=os.environ | {"MPICH_CC": "cc"}, check=True)
         return self.directory / "a.out"
 

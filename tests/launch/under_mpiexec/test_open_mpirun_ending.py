@@ -1,7 +1,7 @@
 """The end of a job under Open MPI's mpirun."""
 
 import hosted
-import test_open_mpirun
+from under_mpiexec import test_open_mpirun
 
 
 class OpenMpirun(hosted.Ending, test_open_mpirun.OpenMpirunTest):

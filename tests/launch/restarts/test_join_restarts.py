@@ -10,7 +10,7 @@ import processes
 import ssh_hosts
 from harness import SECRET, LaunchTest, subject, wait_until
 from job_test import SLUICE, free_port
-from test_restarts import RTM, right_digest
+from restarts.test_restarts import RTM, right_digest
 
 
 class Losses(ssh_hosts.HostsTest):

@@ -11,8 +11,8 @@ import hosted
 import hydra
 import processes
 from harness import subject, wait_until
+from nested import CONTAINER
 from open_bug import open_bug
-from test_wrapped_signals import CONTAINER
 
 
 def until(file):

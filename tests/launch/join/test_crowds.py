@@ -6,7 +6,7 @@ import resource
 
 from harness import LaunchTest, subject
 from job_test import free_port
-from test_join import connect
+from join.test_join import connect
 
 
 class Crowds(LaunchTest):
