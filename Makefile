@@ -3,8 +3,8 @@
 
 tests = test-release test-asan test-tsan
 compilations = compile-release compile-asan compile-tsan
-.PHONY: all packages demo check-demo deb clean test test-quick $(tests) $(compilations) lint sim fuzz soak audit test-1000-nodes \
-        test-verdict test-restarts test-figures test-100-ms test-rdma audit-guests bench \
+.PHONY: all packages demo check-demo deb clean test test-quick $(tests) $(compilations) lint sim fuzz soak endurance audit \
+        test-1000-nodes test-verdict test-restarts test-figures test-100-ms test-rdma audit-guests bench \
         test-newest-gcc test-arm test-conda-packages
 
 all: packages
@@ -86,6 +86,11 @@ SOAK_RECOVERIES ?= 10000
 soak: all
 	cd tests/fault && SOAK_RECOVERIES=$(SOAK_RECOVERIES) TEST_COMPUTE_SECONDS=180 \
 	  $(unittest) soak test_processes.OnlyDelay.test_rank_computes
+
+ENDURANCE_MINUTES ?= 90
+endurance: all
+	@tools/install-packages test
+	cd tests/fault && ENDURANCE_MINUTES=$(ENDURANCE_MINUTES) $(unittest) endurance
 
 test-1000-nodes: all
 	cd tests/e2e && $(unittest) test_timesteps.Scale.test_1000_nodes

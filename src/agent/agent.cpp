@@ -11,6 +11,7 @@
 #include "agent/network.h"
 #include "agent/shared_ranks.h"
 #include "agent/socket_exchange.h"
+#include "base/wrapping.h"
 #include "os/agent_bell.h"
 #include "os/clock.h"
 #include "os/cpu_quota.h"
@@ -96,6 +97,7 @@ struct Agent::Parts {
                  .key = setup.key,
                  .host_names = std::move(setup.host_names),
                  .credit = CreditLimits::for_pool(setup.job.pool_bytes),
+                 .counter_origin = kCounterOrigin,
                  .world_ranks = std::move(setup.world_ranks),
                  .start_timeout = setup.start_timeout,
                  .has_path_to_root = setup.has_path_to_root,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sched.h>
 
+#include "base/wrapping.h"
 #include "os/spin.h"
 #include "rank/lane_waiter.h"
 #include "rank/last_words.h"
@@ -48,6 +49,7 @@ Engine::Engine(const Attachment& attachment)
                  .recovery = attachment.facts().job.recovery,
                  .pool = pool_.bytes(),
                  .send_area = send_area_.bytes(),
+                 .counter_origin = kCounterOrigin,
                  .connections = &connections_,
                  .rdma = {rdma_.get(), attachment.facts().rdma_key},
                  .on_out_of_memory = [this] { on_out_of_memory(); }},

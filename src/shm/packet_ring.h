@@ -24,6 +24,7 @@
 
 #include "base/function_ref.h"
 #include "base/stray_stores.h"
+#include "base/wrapping.h"
 #include "protocol/common/packet.h"
 
 namespace sluice::shm {
@@ -87,7 +88,10 @@ class PacketRing {
     }
   };
 
-  void initialize() { set_counters({}); }
+  void initialize() {
+    static_assert((kCounterOrigin & kStampMask) == 0, "zeroed cells must look unwritten");
+    set_counters({.cells = kCounterOrigin, .bytes = 0});
+  }
 
   // Returns nothing if the packet would take the ring past `usable_bytes`, or its cells are all in
   // use. Past `filling_bytes`, or half of the cells, the packet counts as urgent.

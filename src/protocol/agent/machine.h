@@ -46,7 +46,7 @@ struct MachineConfig {
   std::vector<std::string> host_names;  // by machine, for messages; may be empty
   CreditLimits credit;
   RecoveryLimits recovery;
-  std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
+  std::uint64_t counter_origin = 0;  // see kCounterOrigin
   std::vector<RankId> world_ranks;   // by RankId, for messages; empty if they are the same
   Duration start_timeout = default_start_timeout(job.shape.nodes);  // for the links to come up
   // Every machine has just reached machine 0, on the network that the links use.

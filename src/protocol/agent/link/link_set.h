@@ -28,7 +28,7 @@ struct LinkConfig {
   NodeId self = 0;
   std::int32_t nodes = 1;
   JobKey key{};
-  std::uint64_t counter_origin = 0;  // tests start the counters near their wrap-around
+  std::uint64_t counter_origin = 0;  // see kCounterOrigin
   SilenceLimit silence_limit{};
   Duration rest_after{};  // for a released link: time for the peer to stop using it too
 };

@@ -29,7 +29,7 @@ struct EndpointConfig {
   Bytes pool;                             // for unexpected messages
   Bytes send_area;                        // for copies of unacknowledged ones
   std::size_t max_payload = kMaxPayload;  // the eager limit, and the size of a chunk
-  std::uint32_t counter_origin = 0;       // tests start the counters near their wrap-around
+  std::uint32_t counter_origin = 0;       // see kCounterOrigin
   SearchLimits search{};
   std::size_t channels_never_retired = 1024;  // with no more than this, idle ones stay as they are
   RankConnections* connections = nullptr;  // without them, large messages cross machines in chunks

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/wrapping.h"
 #include "protocol/common/envelope.h"
 #include "protocol/common/job_shape.h"
 #include "protocol/rank/collective/tuning.h"
@@ -23,7 +24,7 @@ struct RankRange {
 // Which operation of a team this is. All members agree on it.
 struct Serial {
   Tag tag = 0;               // of its messages
-  std::uint32_t number = 0;  // how many came before it, in the team or in its own series
+  std::uint32_t number = 0;  // it counts the operations of the team, or of its series, and wraps
   Stamp history = 0;         // of the calls that led to it, which a member's mistake can alter
 };
 
@@ -97,7 +98,7 @@ class Team {
   int own_site_;
   int boundary_ = 0;
   std::unique_ptr<const Team> side_;
-  std::uint32_t operations_ = 0;
+  std::uint32_t operations_ = kCounterOrigin;
   std::uint32_t series_ = 0;
   Stamp history_ = 0;
 };

@@ -1,0 +1,61 @@
+# Endurance
+
+**The problem.** Users run for 30 hours, and our longest run was the soak's few minutes. Three kinds of fault show only later: a slow
+leak, a step that gets slower as some list grows, and a counter that wraps. The soak looks for the first, but its client writes a record
+of every message, which is too much for hours, and on a small host it has no lanes and no pushes.
+
+## Which counters can wrap
+
+Thirty hours are 108,000 s, so a 32-bit counter wraps at 40,000 events a second. A ping-pong makes millions. A 64-bit counter needs 584
+years at a billion a second. We read every field of 32 bits or less in `src/`, and each use of those that count.
+
+| Counter | Bits | Wraps in 30 hours? | Why that is safe | Starts near its wrap |
+|---|---|---|---|---|
+| a channel's message number and acknowledgement | 64, and 32 on the wire | yes, within the hour | Only differences are used, and the send limit bounds them. | yes |
+| the id of a kept message | 32 | yes | It skips 0 and the ids in use. | yes |
+| an inbox's or outbox's cells | 32, and a stamp of 14 | yes, within the hour | Only differences are used, of at most 1,024. | yes |
+| their bytes | 32 | every 4 GiB | likewise | no need |
+| a team's operations, and their tags | 32 and 30 | yes | No rank is over 128 operations ahead, and 128 divides both ranges. | yes |
+| a credit's serial | 32 | yes | It is compared by signed difference. | yes |
+| frames in a pong's receipt | 32 | yes | likewise | no |
+| a lane's barrier: packets sent by the flow | 32 | yes | It is compared only for equality. | no |
+| a channel's flushes | 32 | yes, with `MPI_Bsend` | signed difference | no |
+| a channel's rejections; rounds of grants; a rank's recoveries | 32 | hardly | only equality | no |
+| doorbells; counts of progress, urgent packets and receives | 32 | yes | They are hints, of which only a change matters. | no |
+| frame numbers, epochs, credit in bytes, one-sided batches, the report's sums | 64 | no | | |
+| **nonces:** a connection's batch of keys; a position in a lane | 64; 58 | no: a lane would need 90 years at 100 GB/s | Each connection and lane has fresh keys. | |
+| contexts of communicators; persistent collectives of one | 31; 30 | only by making 10,000 a second | They are never reused, and the call fails. `docs/mpi.md` has both limits. | |
+
+We found no mistake. The rows that say "no" in the last column were checked only by reading.
+
+## Starting near the wrap
+
+The simulator and the unit tests already drew such origins, but real processes began at 0. There were two ways to change that.
+
+- **A variable that only the endurance run sets.** It has to travel through the launcher, the join and the shared memory, and then
+  one rare test exercises the wrap.
+- **Every job starts there,** as Linux does with its tick count. That is one constant, `kCounterOrigin`, and costs nothing at run
+  time. Every benchmark and every longer test then crosses the wrap, also in code that is written later.
+
+We chose the second. The origin is 16,384 short of the wrap, which is the range of a ring's stamp, so zeroed cells still look unwritten
+and a new ring touches no page. Its price is that a mistake would reach users in their first minutes too, but it would meet the tests first.
+
+## The run
+
+`make endurance` runs `bench/main_job` on machines that are network namespaces, with a rank for each core, up to 16. Halos of 128 KiB are pushed,
+results travel on lanes, and the pool of 512 KiB overflows about ten times a second. Every two seconds or so it stops one process or a whole machine, or
+cuts a machine off in one or both directions, for 10 ms to 3 s; or it resets a machine's connections. It compares the last third of the run with the second:
+
+| Measure | Fails if | Why so |
+|---|---|---|
+| each process's own memory, at its least | it grew by over 4 MiB | Rings and spare buffers go on filling for minutes. Among a million steps this finds 4 bytes a step, and the soak finds less for each recovery. Unlike the soak it keeps malloc's usual settings, so fragmentation counts. |
+| each process's descriptors | the later least is above the earlier most | Lanes and connections come and go. |
+| the time of a step, in the quickest tenth of the samples | it grew by half | Faults and other work on the host disturb the other samples. |
+
+## Results
+
+On 4 cores of a busy host, as 4 ranks on 3 machines:
+
+| Minutes | Steps | Faults | Recoveries | Messages | Lanes closed | Largest growth | A calm step, ms |
+|---|---|---|---|---|---|---|---|
+| 3 | 44,733 | 81 | 1,620 | 7.2 million | 8,622 | 696 KiB | 2.22, and later 2.27 |
