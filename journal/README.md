@@ -5,6 +5,9 @@ what went wrong. An entry tells of its own day, so its constants may have change
 documents](../README.md#documents) say how things are now, and [the glossary](../docs/glossary.md) explains the words.
 The *starting design* is the sketch on paper from which the project began.
 
+The small commits between `bd9037a` and `0b242898` were lost, and only their last tree was kept. So the code of the designs that were tried
+and dropped in that time is gone. Where an entry names such a commit, the id only tells its measurements apart, and git does not know it.
+
 | The protocol | |
 |---|---|
 | [admission-in-the-rank](admission-in-the-rank.md) | why the rank, not the agent, puts a message in the pool |
@@ -39,6 +42,7 @@ The *starting design* is the sketch on paper from which the project began.
 |---|---|
 | [congestion](congestion.md) | how a link tells slow from dead, and when a new connection would do better |
 | [limits-of-the-verdict](limits-of-the-verdict.md) | why the failure detector's rules are frozen, and tests of open bugs that can fail |
+| [link-fine-points](link-fine-points.md), [security-fine-points](security-fine-points.md) | every rule and timer of the failure detector, and the defences against strangers, in more detail than the manual gives |
 | [link-redial](link-redial.md) | overturned: when to dial again, and how delay is told from death |
 | [cold-start](cold-start.md) | starting on a network that is slow to open its paths |
 | [link-mac](link-mac.md) | what authenticates a frame, and what that costs |
@@ -50,6 +54,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [context-ids](context-ids.md) | agreeing on a new communicator's context among threads |
 | [datatype-maps](datatype-maps.md) | derived datatypes without a packed copy |
 | [files-of-our-own](files-of-our-own.md) | why ROMIO was replaced; writes that never touch a gap, and what that costs |
+| [mpi-fine-points](mpi-fine-points.md) | the rarer choices that the standard leaves open |
 | [files](files.md) | overturned: MPI-IO by linking ROMIO, and what it does when a disk fills |
 | [collective-order](collective-order.md) | the same bits from every algorithm |
 | [work-on-other-threads](work-on-other-threads.md) | floating-point modes, signals and callbacks, when the work of a call is done later |
@@ -76,6 +81,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [launcher-sessions](launcher-sessions.md) | sessions for ranks and machines, and what the terminal then needs |
 | [launcher-one-front](launcher-one-front.md) | one front, three starters and a keeper on each machine, in place of two supervisors |
 | [launcher-restarts](launcher-restarts.md) | restarts with spares, and the lease that keeps two attempts apart |
+| [hosted-fine-points](hosted-fine-points.md) | corner cases under `srun` and other launchers |
 | [launcher-fine-points](launcher-fine-points.md) | corner cases of binding, the join, output and signals, which the manual leaves out |
 | [launcher-system-library](launcher-system-library.md) | running the same program on MPICH, for comparison |
 | [pmix](pmix.md) | why a process of its own speaks PMIx for each rank |
@@ -120,6 +126,7 @@ The *starting design* is the sketch on paper from which the project began.
 | [steady-tests](steady-tests.md) | forcing the conditions that tests assert, and the length of `make test` |
 | [isolated-tests](isolated-tests.md) | an agent that dialled another test's `mpiexec`, and a network for each test |
 | [reliability-runs](reliability-runs.md), [audit](audit.md), [promises-checked](promises-checked.md) | the long runs and independent checks up to `bd9037a`, and [the changelog until then](changes-before-the-release.md) |
+| [endurance](endurance.md) | a run of hours under faults, and which counters can wrap in 30 hours |
 | [fresh-readers](fresh-readers.md) | whether a newcomer can follow the documents, and what was mended |
 | [changed-tests](changed-tests.md) | each existing test that was changed, and whether that was sound |
 

@@ -384,7 +384,7 @@ Not tried: swapping, network file systems and GPUs. Nor has a counter of 32 bits
     limit, but the report showed only their union, and no document said so. The scenario is `beside-cut-machine`. Since
     eb8a0a0 the report has `largest_fence`, which the checker holds to the limit, and [the protocol](../docs/protocol.md#the-fence) explains it.
     It now also lists each decision apart, so the checker counts the names itself. The job never goes on without more than the
-    limit, because [the second decision adds only machines that had already confirmed](../docs/protocol.md#rare-cases-of-the-fence).
+    limit, because [the second decision adds only machines that had already confirmed](protocol-fine-points.md#rare-cases-of-the-fence).
 13. **A firewall that silently drops the ranks' connections is costly.** If it begins in mid-transfer, the job stands still for
     about 1.5 s, until the kernel gives those connections up. Later, a receive waits for each unanswered dial before
     it falls back. Two jobs of 49 machines that changed partners in every step took 10 s a step side by side. One such job

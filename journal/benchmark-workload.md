@@ -51,6 +51,6 @@ A setting that fails in the search is a fault to look into, and not a setting th
 
 With 4,096 ranks a step is mostly one collector's intake, which no case on one host showed. *The flood* brings that volume, 83 MB a step, from 24 even senders.
 
-A ratio against a peer does not say how much more there is to gain, so `bench/floor` runs the job with sockets and tags but no protocol. Its sketch, in commit `29d71dc8`, compared sockets for each rank, agents, and UDP.
+A ratio against a peer does not say how much more there is to gain, so `bench/floor` runs the job with sockets and tags but no protocol. Its sketch, whose code is gone, compared sockets for each rank, agents, and UDP.
 Only the fastest design was kept, in which waiting ranks pump four shared sockets. The clean version at first ran the flood at half the sketch's speed: GCC 12 compiles `std::ranges::copy` from `const std::byte` into a loop over
 bytes. With `memcpy` the two are level. With 8 ranks as 2 nodes the medians of three alternating runs were 1.05 million steps an hour against 1.00 for the flood, and 21.7 against 20.3 for the light job.

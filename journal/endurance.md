@@ -7,7 +7,7 @@ of every message, which is too much for hours, and on a small host it has no lan
 ## Which counters can wrap
 
 Thirty hours are 108,000 s, so a 32-bit counter wraps at 40,000 events a second. A ping-pong makes millions. A 64-bit counter needs 584
-years at a billion a second. We read every field of 32 bits or less in `src/`, and each use of those that count.
+years at a billion a second. We listed the fields of 32 bits or less in the headers of `src/`, and read the uses of those that count.
 
 | Counter | Bits | Wraps in 30 hours? | Why that is safe | Starts near its wrap |
 |---|---|---|---|---|
@@ -23,7 +23,7 @@ years at a billion a second. We read every field of 32 bits or less in `src/`, a
 | a channel's rejections; rounds of grants; a rank's recoveries | 32 | hardly | only equality | no |
 | doorbells; counts of progress, urgent packets and receives | 32 | yes | They are hints, of which only a change matters. | no |
 | frame numbers, epochs, credit in bytes, one-sided batches, the report's sums | 64 | no | | |
-| **nonces:** a connection's batch of keys; a position in a lane | 64; 58 | no: a lane would need 90 years at 100 GB/s | Each connection and lane has fresh keys. | |
+| **nonces:** a connection's batch of keys; a position in a lane | 64; 58 | no: one lane would need 11 months at 10 GB/s | Each connection and lane has fresh keys. | |
 | contexts of communicators; persistent collectives of one | 31; 30 | only by making 10,000 a second | They are never reused, and the call fails. `docs/mpi.md` has both limits. | |
 
 We found no mistake. The rows that say "no" in the last column were checked only by reading.

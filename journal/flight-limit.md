@@ -61,7 +61,7 @@ Then the light job with `--burst 1 --halo 1M`, without overflows, in two turns o
 **We had expected a limit only to cost speed. A moderate one nearly doubles it,** probably because full queues make this network lose packets.
 Ours gives that gain away again. 32 KiB is less than one packet there, so a slow connection probably waits for delayed acknowledgements.
 
-So 6394925c let each connection have four packets in flight. It is the third row of the first table: its light steps took 191 and 201 ms against
+So a trial, whose code is gone, let each connection have four packets in flight. It is the third row of the first table: its light steps took 191 and 201 ms against
 bd9037a's 383, but it broke the promise, and was taken out. **That run was not clean.** It was also the first with ample standing credit (159aab25), which
 puts more on the links, and the delays in the four slow recoveries that we read were all of links' data. A run to separate the two failed, because its library and launcher were
 of different builds.

@@ -113,6 +113,9 @@ has a handler for them, such as a script with a `trap`. They are also kept for t
 
 ## The report
 
+The deputy also writes the report if machine 0 is only stopped or cut off, unless the file has changed since the job began.
+Under another launcher, survivors of a failure wait at most 2 s for the report, and of descriptors only `/dev/stdout` and `/dev/stderr` can take it.
+
 `%j` in the path stands for `--job-name`, or else for the scheduler's job id, or else for the time and a process id.
 An earlier job's report is removed as the job starts, and the new one is synced to disk before it takes that name. In a folder like
 `/tmp`, where another user could take the name meanwhile, a report with a null `exit_code` holds its place. A symbolic link at the

@@ -20,11 +20,11 @@ went from 0.67 to 1.03 times MPICH. Under a cgroup with its own CPU controller t
 
 ## A yield does not cross sessions
 
-The table above missed a cost of `5c511eea`, because those messages passed the agents by. A yield does not cross
+The table above missed a cost of a session for each rank, because those messages passed the agents by. A yield does not cross
 sessions, so a spinning rank no longer gave its core to the agent. With 8 ranks as 2 nodes through their agents a step took 593 µs, against 317 at `bd9037a` and 273 with
 process groups alone. With 32 as 4 it took 1,100 to 1,270 against about 600.
 
-Two cures were built. In `49b528a3` an agent and its ranks share one session. In the other, a rank sleeps while its agent wants its core. With that rule in both, 8 ranks as 2 nodes:
+Two cures were built. In one, whose code is gone, an agent and its ranks share one session. In the other, a rank sleeps while its agent wants its core. With that rule in both, 8 ranks as 2 nodes:
 
 | µs a step | a session for each machine | **for each rank** |
 |---|---|---|

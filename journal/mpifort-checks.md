@@ -33,7 +33,7 @@ through a second pointer, `-flto` and a shared library still hide it.
 
 **Also lost.** A copy on the stack that is passed to the program's own procedure, which then starts a request on it, used to be moved to the heap, where its loss ended the job.
 The standard forbids that call, and it now loses its data as with any MPI. So does a request under `mpif.h` on a section of constant size whose strides are
-known only when it runs. Refusing those was tried (`2a1d49ab`), but it also refuses `MPI_Irecv(d(1:4))` for a dummy argument that is always contiguous.
+known only when it runs. Refusing those was tried (that code is gone), but it also refuses `MPI_Irecv(d(1:4))` for a dummy argument that is always contiguous.
 
 **Stripped programs without underscores** are refused at the start. Those with a symbol table still have their markers looked up, since refusing them too would
 have stopped programs that work.

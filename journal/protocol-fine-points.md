@@ -1,7 +1,7 @@
 # Fine points of the protocol
 
 This is a record of the policies, timers and rare cases in full, as they stood when lanes had just been added.
-[The protocol](../docs/protocol.md#policies) has the main rules, and is kept up to date. Paths are under `src/protocol/`.
+[The protocol](../docs/protocol.md) has the main rules, and is kept up to date. Paths are under `src/protocol/`.
 
 ## Who gets a grant
 
@@ -26,6 +26,20 @@ while the pool is full, and leaves room for granting ahead of the program.
 
 A small pool may be unable to hold an eager message at all. Such a message is granted one slot for its envelope, and
 then travels by rendezvous.
+
+## Trimming, and who is asked for data
+
+A rank that is short of slots during an episode is *closed*. That is a hint about the whole rank, and says nothing about which of
+its channels are held. Granted messages are never trimmed, but others are even if a receive is posted, which a source cannot know.
+A trimmed message, like a late one, is rejected without beginning an episode.
+
+A `kReject` races with the recovery: it leaves at once if its machine has not stopped yet, and otherwise after the resume. Either
+will do, since the first grant travels behind it. On `kReject` the sender withdraws the numbers of the rejected messages, and numbers
+each afresh when it sends it again. So a message that has left out of turn makes no gap in the numbers.
+
+A query asks for the data too if its receive names the source. For `MPI_ANY_SOURCE`, one sender at a time is asked for data and the
+others only for envelopes, and a probe never asks for data. If an offer is not used, the receiver discards its data, and the message
+stays in the backlog. An offer of a rendezvous message carries only the envelope.
 
 ## Who gets the room on a path
 
@@ -261,3 +275,34 @@ that ranks have sent minus those that they have read. When these reach 5 s and z
 digests may be stale. Each reply was written during the poll, about a status under a second old. If every rank has been
 blocked for longer than the poll and that second, then all were blocked at one instant, with the counts that they
 reported. If those counts balance, no packet is on its way that could wake anyone.
+
+## The stages of a job
+
+A job passes four stages together, each by a fan-in and a fan-out on the first tree. The code is in `agent/lifecycle/`.
+
+1. All links are up. Until a machine learns this, it bears with
+   [a slow network](../docs/links.md#while-a-job-starts) for as long as `--join-timeout` allows, provided that it can reach machine 0.
+2. Every machine has learnt that, and now holds its links to the limit on silence, and all ranks have called `MPI_Init`.
+   Only then does that call return.
+3. All ranks have called `MPI_Finalize`. Until then a rank still serves its backlogs, and any exit counts as a crash.
+   A rank counts only once its receivers have answered its `kLastFlush`, so that freed receives get their messages.
+4. All ranks have exited. A machine leaves once its children have acknowledged that, and its parent its `kGoodbye`.
+
+A dead peer and a slow one look the same at first, so failure is decided by time. Each rank and its agent show each
+other a heartbeat every 250 ms, and so do the two ends of each link of that tree. Other links are watched while they
+have something unacknowledged. A link that waits in vain [asks its peer by datagram](../docs/links.md#slow-or-dead), so a slow
+peer is still heard. A machine declares the job failed when a fault has outlasted `--silence-limit`, or at
+once if one of its ranks dies. It blames itself if it finds that it has been frozen for that long. Within a machine,
+time in which the kernel shows a process as waiting for a processor is no silence.
+
+The limit is 10 s by default, and the timer adds 0.9 s to it, because a silence looks up to one heartbeat longer than it
+was, and a healed link must be dialled again. Promise P6 leaves a margin on both sides of those 10.9 s: 9.5 s is always
+survived, and 11.5 s is fatal, [with few exceptions](../docs/limits.md#failure). A link's silence may be a short fault at each of its ends,
+so it is [judged when it ends](../docs/links.md#slow-or-dead), or after 20 s at the latest.
+P6's 30 s are the time from the fault until every survivor knows.
+
+The decision to fail the job is final. It fails all pending and later calls of the machine's ranks, and `kJobFailure`
+spreads it over every link. If the network is cut, each side decides for itself.
+
+SIGTERM is not yet a failure. `kTermination` spreads it along the first tree, every machine signals its ranks, and the
+job fails only if they outstay `--grace`.

@@ -70,7 +70,7 @@ Each figure is how much longer a step takes without that kind.
 | lending in batches | 3% | -5% | 5% | kept, narrowly |
 | the guess from the last burst | 5% | -1% | 2% | removed, since ample credit now covers the first column |
 
-Without the smaller loans for a tight pool, the model's overflows resend 18.1% of their bytes, not 1.6%, so that stays too. Commit `45b21013` has all these switches as a patch.
+Without the smaller loans for a tight pool, the model's overflows resend 18.1% of their bytes, not 1.6%, so that stays too. The patch with these switches is gone.
 
 ## Back on 36 machines
 

@@ -56,4 +56,4 @@ Sessions therefore still cost an idle host 11 to 16% where the agent carries the
 the yield and some of that gain. It was not built, because lanes take the agent out of these cases.
 
 **Lending cores stays,** as the fifth row shows. **So does the loose binding.** Beside a loop on every core it gains nothing that we can measure. Beside one loop, 1,500 steps of 8 ranks as 2 nodes took 1.95 s with it and 1.88
-without. But where sessions have no effect, as under a cgroup's CPU controller, they took 2.62 and 3.01 s; we emulated that by giving the ranks none. Commit `45b21013` has all these switches as a patch.
+without. But where sessions have no effect, as under a cgroup's CPU controller, they took 2.62 and 3.01 s; we emulated that by giving the ranks none. The patch with these switches is gone.

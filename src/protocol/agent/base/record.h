@@ -1,6 +1,6 @@
 // A record is the unit that agents send each other over a link: a header, a fixed body, and perhaps
 // a tail. A rank's packet travels inside a record of kind kData. The other kinds are the agents'
-// own, and docs/protocol.md explains each exchange.
+// own, and protocol/README.md says what each is for.
 #pragma once
 
 #include <cstring>

@@ -1,7 +1,7 @@
 // A job is deadlocked if all its ranks are blocked in MPI calls and no packet is in flight. This is
 // the evidence for that, summed over some ranks. It is gathered at different moments on different
-// machines, so it only raises the suspicion; docs/protocol.md has the proof that a status
-// poll then gives.
+// machines, so it only raises the suspicion; journal/protocol-fine-points.md has the proof that a
+// status poll then gives.
 #pragma once
 
 #include "protocol/common/rank_status.h"
