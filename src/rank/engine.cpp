@@ -52,6 +52,7 @@ Engine::Engine(const Attachment& attachment)
                  .counter_origin = kCounterOrigin,
                  .connections = &connections_,
                  .rdma = {rdma_.get(), attachment.facts().rdma_key},
+                 .bulletins = attachment.segment().bulletins(),
                  .on_out_of_memory = [this] { on_out_of_memory(); }},
                 port_) {}
 
@@ -106,7 +107,7 @@ void Engine::hand_over_tasks(bool is_wanted) {
 // rounds would be a third of a small message's cost.
 inline bool Engine::is_at_rest() const {
   return has_one_machine_ && !board_.needs_attention.load() && !tasks_.has_woken() &&
-         endpoint_.is_at_rest();
+         endpoint_.is_at_rest() && !endpoint_.bulletins().has_waiter();
 }
 
 // An answer from another core comes sooner than idle() would be ready for it.
@@ -118,6 +119,25 @@ bool Engine::has_packet_soon() const {
     os::pause_in_spin();
   }
   return false;
+}
+
+// Polls the bulletins for as long as a short spin lasts. If that is in vain, a packet will end the
+// wait.
+bool Engine::has_note_soon() {
+  constexpr int kLooksPerClockReading = 64;
+  Bulletins& bulletins = endpoint_.bulletins();
+  if (!bulletins.has_waiter()) return false;
+  const bool may_spin = !is_background_thread;
+  for (Time until = kNever; may_spin && mutex_.threads_in_calls() == 1;) {
+    for (int look = 0; look < kLooksPerClockReading; ++look) {
+      if (bulletins.look(false) || inbox_.has_packet()) return true;
+      os::pause_in_spin();
+    }
+    const Time now = os::now();
+    until = std::min(until, now + os::WaitHistory::kShortSpin);
+    if (now >= until || board_.needs_attention.load()) break;
+  }
+  return bulletins.look(true);
 }
 
 bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) try {
@@ -133,7 +153,7 @@ bool Engine::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing)
     if (is_done.has_held()) continue;
     hand_over_tasks(false);
     port_.rendezvous().on_idle();
-    if (has_packet_soon()) continue;
+    if (has_note_soon() || has_packet_soon()) continue;
     idle(receives_missing);
   }
   return false;
@@ -285,7 +305,9 @@ bool Engine::pump_lanes(FunctionRef<bool()> has_enough) {
 // Returns whether there has been progress, here or before.
 bool Engine::send_what_is_due(bool progressed) {
   progressed |= pump();
-  while (tasks_.has_woken() && tasks_.run(on_progress_thread_ || is_background_thread)) {
+  const auto look = [&] { progressed |= endpoint_.bulletins().look(tasks_are_handed_over_); };
+  for (look(); tasks_.has_woken() && tasks_.run(on_progress_thread_ || is_background_thread);
+       look()) {
     if (has_failed()) return true;  // a task may have failed the job, and freed its requests
     pump();
     progressed = true;
@@ -357,6 +379,7 @@ void Engine::renew_hints() {
     board_.is_in_call.store(mutex_.threads_in_calls() > 0);
     board_.has_tasks.store(tasks_are_handed_over_);
     port_.renew_hints();
+    endpoint_.bulletins().renew();
     // With no agent to audit it.
     if (!attachment_.has_agent() && attachment_.segment().is_damaged(inbox_)) {
       report_damage("its inbox");

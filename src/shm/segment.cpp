@@ -22,7 +22,10 @@ struct Offsets {
     waiter_words = ranks / 64 + 1;
     waiters = boards + ranks * sizeof(RankBoard);
     lanes = os::whole_pages(waiters + ranks * waiter_words * sizeof(std::uint64_t));
-    rings = os::whole_pages(lanes + LaneMemory::bytes_for(facts.lanes));
+    bulletins = os::whole_pages(lanes + LaneMemory::bytes_for(facts.lanes));
+    const bool ranks_spin = facts.cores != CoreSupply::kShort;
+    rings = os::whole_pages(
+        bulletins + BulletinMemory::bytes_for(ranks_spin ? static_cast<std::int32_t>(ranks) : 0));
     end = rings + 2 * ranks * sizeof(PacketRing);
   }
 
@@ -34,6 +37,7 @@ struct Offsets {
   std::size_t waiter_words;
   std::size_t waiters;
   std::size_t lanes;
+  std::size_t bulletins;
   std::size_t rings;
   std::size_t end;
 };
@@ -63,6 +67,7 @@ os::FileDescriptor Segment::create(const MachineFacts& facts) {
     segment.inbox(index).initialize();
     segment.outbox(index).initialize();
   }
+  segment.bulletins().initialize();
   return fd;
 }
 
@@ -94,6 +99,12 @@ Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {
   waiters_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + offsets.waiters);
   waiter_words_ = offsets.waiter_words;
   rings_ = reinterpret_cast<PacketRing*>(start + offsets.rings);
+}
+
+BulletinMemory Segment::bulletins() const {
+  const Offsets offsets(facts());
+  if (offsets.bulletins == offsets.rings) return {};
+  return {bytes().data() + offsets.bulletins, first_rank_, rank_count_};
 }
 
 void Segment::make_agents_words_read_only() const {

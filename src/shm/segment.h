@@ -31,6 +31,7 @@
 #include "os/doorbell.h"
 #include "os/mapping.h"
 #include "os/socket_address.h"
+#include "protocol/common/bulletin_memory.h"
 #include "protocol/common/crypto/one_time_tags.h"
 #include "protocol/common/job_failure.h"
 #include "protocol/common/job_settings.h"
@@ -313,6 +314,8 @@ class Segment {
   // By source; see LaneWire::delivered_by_agent(). Only the agent writes them. Empty without lanes.
   std::span<std::atomic<std::uint32_t>> delivered_by_agent() const { return delivered_by_agent_; }
   LaneMemory lanes() const { return {facts().lanes, reinterpret_cast<std::byte*>(lane_board_)}; }
+  // Empty unless the ranks spin.
+  BulletinMemory bulletins() const;
   MachineBoard& machine() const { return *machine_; }
   RankBoard& board(std::int32_t index) const { return boards_[index]; }
   PacketRing& inbox(std::int32_t index) const { return rings_[2 * std::size_t(index)]; }

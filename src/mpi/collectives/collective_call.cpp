@@ -3,11 +3,12 @@
 #include "mpi/objects/request/request_task.h"
 #include "mpi/reductions/float_environment.h"
 #include "protocol/rank/collective/stamp.h"
+#include "shm/segment.h"
 
 namespace sluice::mpi {
 namespace {
 
-collective::Team& team_of(Communicator& communicator) {
+collective::Team& team_of(Call& call, Communicator& communicator) {
   std::optional<collective::Team>& team = communicator.collectives.team;
   if (!team) {
     const Group& group = communicator.everyone();
@@ -20,13 +21,17 @@ collective::Team& team_of(Communicator& communicator) {
       const bool is_first = self == communicator.rank();
       made.divide(runtime().shape(), is_first ? communicator.size() : communicator.peers().size());
     }
+    if (!made.take_seat(call.endpoint().bulletins())) {
+      runtime().fail("found that " + shm::damage_to("the table of its machine's bulletins"));
+      fail_job();
+    }
     team = std::move(made);
   }
   return *team;
 }
 
-collective::Team& team_in_step(Communicator& communicator) {
-  collective::Team& team = team_of(communicator);
+collective::Team& team_in_step(Call& call, Communicator& communicator) {
+  collective::Team& team = team_of(call, communicator);
   communicator.collectives.history.catch_up(team);
   return team;
 }
@@ -90,6 +95,8 @@ class PendingCollective final : public RequestTask {
     // It takes its number only now, when the call that starts it can no longer be refused.
     if (!operation_) {
       operation_.emplace(team_, endpoint_, collective_pool(), this);
+      // It goes on only in calls, and would hold up the meetings behind it.
+      if (calls_the_program()) operation_->decline_to_meet();
       communicator_->collectives.history.on_accepted();
     }
     run_or_fail_job([&] { go_on(); });
@@ -157,11 +164,12 @@ class PersistentCollective final : public RequestTask {
   }
 
   // For when the call that makes it can no longer be refused.
-  void take_tag() { next_ = team_of(*communicator_).reserve_series(); }
+  void take_tag(Call& call) { next_ = team_of(call, *communicator_).reserve_series(); }
 
   void prepare_next_run(Call& call) override {
     modes_ = StartersModes(*what_);
-    operation_.emplace(team_of(*communicator_), next_, call.endpoint(), collective_pool(), this);
+    operation_.emplace(team_of(call, *communicator_), next_, call.endpoint(), collective_pool(),
+                       this);
     operation_->start(is_queued_ ? ScratchQueue::draw(*operation_, queue(), ticket_)
                                  : what_->algorithm(*operation_));
     ++next_.number;
@@ -232,7 +240,7 @@ collective::BlockPool& collective_pool() {
 void run_to_end(const char* name, Communicator& communicator, Collective& what) {
   Call call(name);
   CallHistory& history = communicator.collectives.history;
-  collective::Team& team = team_in_step(communicator);
+  collective::Team& team = team_in_step(call, communicator);
   collective::Operation operation(team, call.endpoint(), collective_pool());
   try {
     operation.start(what.algorithm(operation));
@@ -257,20 +265,20 @@ MPI_Request run_as_request(const char* name, Communicator& communicator,
   Call call(name);
   return start_request_task(
       call, communicator,
-      std::make_unique<PendingCollective>(call.endpoint(), communicator, team_in_step(communicator),
-                                          std::move(what)));
+      std::make_unique<PendingCollective>(call.endpoint(), communicator,
+                                          team_in_step(call, communicator), std::move(what)));
 }
 
 MPI_Request keep_as_persistent_request(const char* name, Communicator& communicator,
                                        std::unique_ptr<Collective> what) {
   Call call(name);
-  if (!team_in_step(communicator).has_series_left()) {
+  if (!team_in_step(call, communicator).has_series_left()) {
     fail(MPI_ERR_OTHER, "the communicator has made too many persistent collectives");
   }
   auto task = std::make_unique<PersistentCollective>(communicator, std::move(what));
   PersistentCollective& kept = *task;
   const MPI_Request handle = keep_request_task(call, communicator, std::move(task));
-  kept.take_tag();
+  kept.take_tag(call);
   communicator.collectives.history.on_accepted();
   return handle;
 }

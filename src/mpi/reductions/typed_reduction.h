@@ -23,6 +23,7 @@ class TypedReduction final : public collective::Reduction {
 
   void combine(const std::byte* left, const std::byte* right, std::byte* out,
                std::size_t bytes) override;
+  bool may_change_left() const override { return kernel_ == nullptr; }
 
  private:
   void combine_into_left(std::byte* left, const std::byte* right, std::size_t bytes);

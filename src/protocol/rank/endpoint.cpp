@@ -52,6 +52,14 @@ struct Endpoint::Parts final : BulkPath::Owner {
                          [&](Bytes room) { std::ranges::copy(payload, room.begin()); });
   }
 
+  // Any packet will do, and an acknowledgement can wait for room without taking any.
+  void nudge(RankId peer) {
+    Channel& channel = channels.get(peer, Lane::kCollective);
+    if (channels.send(channel, {.kind = PacketKind::kAck})) return;
+    channel.in.acks.owe_ack(Urgency::kNormal);
+    channels.note_output(channel);
+  }
+
   template <class Step>
   [[gnu::always_inline]] auto in_full(const Step& step) const {
     try {
@@ -79,7 +87,9 @@ struct Endpoint::Parts final : BulkPath::Owner {
 };
 
 Endpoint::Endpoint(const EndpointConfig& config, Port& port)
-    : parts_(std::make_unique<Parts>(config, port)) {
+    : parts_(std::make_unique<Parts>(config, port)),
+      bulletins_(config.bulletins,
+                 [this](RankId peer) { parts_->in_full([&] { parts_->nudge(peer); }); }) {
   SLUICE_CHECK(config.max_payload > 0 && config.max_payload <= kMaxPayload);
 }
 
@@ -201,6 +211,8 @@ void Endpoint::Parts::on_packet(const PacketHeader& header, ConstBytes payload) 
   }
 }
 
+void Endpoint::on_meeting() { parts_->receiver.on_collective(); }
+
 void Endpoint::on_recovered() { parts_->receiver.on_recovered(); }
 
 bool Endpoint::pump() {
@@ -255,6 +267,7 @@ EndpointStatus Endpoint::status(bool with_peers) const {
                         .packets_received = parts_->packets_received,
                         .has_work = has_output(),
                         .last_probed = parts_->last_probed};
+  if (with_peers) bulletins_.describe(status);
   parts_->receiver.describe(status, with_peers);
   parts_->sender.kept().describe(status, with_peers);
   return status;

@@ -9,6 +9,7 @@
 #include "protocol/common/rank_counters.h"
 #include "protocol/rank/base/port.h"
 #include "protocol/rank/base/requests.h"
+#include "protocol/rank/bulletin/bulletins.h"
 #include "protocol/rank/channel/endpoint_config.h"
 
 namespace sluice {
@@ -80,6 +81,11 @@ class Endpoint {
   std::optional<ClaimedMessage> claim(const Pattern& pattern, WaitMode wait_mode = WaitMode::kTest);
   void start(ReceiveRequest& receive, const ClaimedMessage& message);
 
+  // While one of these has a waiter, the caller must poll them too, or have it ask for a nudge.
+  Bulletins& bulletins() { return bulletins_; }
+  const Bulletins& bulletins() const { return bulletins_; }
+  void on_meeting();
+
   // Throws ProtocolViolation.
   void on_packet(const PacketHeader& header, ConstBytes payload);
   void on_recovered();
@@ -110,6 +116,7 @@ class Endpoint {
   bool send_what_is_due();
 
   std::unique_ptr<Parts> parts_;
+  Bulletins bulletins_;
 };
 
 }  // namespace sluice

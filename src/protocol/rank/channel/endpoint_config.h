@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "protocol/common/bulletin_memory.h"
 #include "protocol/common/job_settings.h"
 #include "protocol/common/packet.h"
 #include "protocol/rank/bulk/bulk_limits.h"
@@ -34,7 +35,8 @@ struct EndpointConfig {
   std::size_t channels_never_retired = 1024;  // with no more than this, idle ones stay as they are
   RankConnections* connections = nullptr;  // without them, large messages cross machines in chunks
   BulkLimits bulk{};
-  rdma::Config rdma{};  // it needs the connections too, to fall back on
+  rdma::Config rdma{};         // it needs the connections too, to fall back on
+  BulletinMemory bulletins{};  // without it, all collectives use messages
   // It must not return. Without it, the process aborts.
   std::function<void()> on_out_of_memory{};
 };

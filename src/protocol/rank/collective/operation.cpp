@@ -46,7 +46,26 @@ void Operation::stamp_with(const Partition& blocks, int ranks) {
   }
 }
 
-bool Operation::is_ready() { return running_ && (!awaited_ || awaited_->wait_is_over()); }
+void Operation::join_line(Seat& seat) {
+  const std::uint32_t limit = tuning().run_ahead;
+  visitor_ = {listener_, number(), number() % limit == limit - 1};
+  seat_ = &seat;
+  seat.join_line(visitor_);
+  can_meet_ = true;
+}
+
+Seat& Operation::begin_meeting() {
+  SLUICE_CHECK(can_meet_);
+  can_meet_ = false;
+  endpoint_.on_meeting();
+  return *seat_;
+}
+
+bool Operation::is_ready() {
+  // A note is seen before any message that follows it, which then finds its receive posted.
+  if (visitor_.is_waiting) return seat_->is_waiting_for(visitor_) && seat_->look(false);
+  return running_ && (!awaited_ || awaited_->wait_is_over());
+}
 
 int Operation::receives_missing() const { return awaited_ ? awaited_->receives_missing() : 0; }
 
@@ -58,6 +77,7 @@ bool Operation::advance() {
     step.resume();
     if (step.done()) running_ = step.promise().caller;
   } while (is_ready());
+  decline_to_meet();
   if (done()) algorithm_ = Step();
   return true;
 }

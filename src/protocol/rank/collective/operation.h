@@ -12,6 +12,7 @@
 
 namespace sluice::collective {
 
+class Meeting;
 class Operation;
 class Transfers;
 
@@ -88,12 +89,18 @@ class Operation {
  public:
   // The listener hears of each send and receive that completes. Nothing else makes it ready.
   Operation(Team& team, Endpoint& endpoint, BlockPool& pool, CompletionListener* listener = nullptr)
-      : Operation(team, team.next_operation(), endpoint, pool, listener) {}
+      : Operation(team, team.next_operation(), endpoint, pool, listener) {
+    if (team.seat()) join_line(*team.seat());
+  }
+  // For one of a series. Those run in any order, so they never meet.
   Operation(Team& team, Serial serial, Endpoint& endpoint, BlockPool& pool,
             CompletionListener* listener)
       : team_(&team), endpoint_(endpoint), pool_(pool), listener_(listener), serial_(serial) {}
   Operation(const Operation&) = delete;
   Operation& operator=(const Operation&) = delete;
+  ~Operation() {
+    if (visitor_.hook.linked) seat_->forget(visitor_);
+  }
 
   // Takes one of the algorithms in collectives.h. Nothing is sent before advance().
   void start(Step algorithm);
@@ -122,6 +129,12 @@ class Operation {
   int size() const { return team_->size(); }
   std::uint32_t number() const { return serial_.number; }
   BlockPool& pool() const { return pool_; }
+  // Whether it may hold a Meeting. That must be the first thing that it does, and only once. The
+  // team's later meetings wait until it has done so, or has declined.
+  bool can_meet() const { return can_meet_; }
+  void decline_to_meet() {
+    if (std::exchange(can_meet_, false)) seat_->leave_line(visitor_);
+  }
   // Goes on among some of the members, under the same tag.
   void use_team(const Team& team) { team_ = &team; }
   // For lengths that only the ranks of one part of the algorithm know. No transfer may be pending.
@@ -138,9 +151,12 @@ class Operation {
   void copy_own(const View& from, const View& to, bool may_be_short = false);
 
  private:
+  friend class Meeting;
   friend class Step;
   friend class Transfers;
 
+  void join_line(Seat& seat);
+  Seat& begin_meeting();
   Tag tag() const { return serial_.tag; }
   // An empty message holds nothing that other lengths could misplace.
   Stamp stamp_for(std::uint64_t bytes) const { return bytes > 0 ? stamp_ : serial_.history; }
@@ -153,6 +169,9 @@ class Operation {
   Stamp stamp_ = serial_.history;
   Mismatch mismatch_ = Mismatch::kNone;
   bool has_begun_ = false;
+  bool can_meet_ = false;
+  Seat* seat_ = nullptr;
+  Seat::Visitor visitor_;
   Step algorithm_;
   Step::Handle running_;          // the innermost step
   Transfers* awaited_ = nullptr;  // what it waits for

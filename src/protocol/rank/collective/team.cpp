@@ -39,6 +39,16 @@ void Team::divide(const JobShape& shape, int boundary) {
       self_ - own.first, context_, tuning_);
 }
 
+bool Team::take_seat(Bulletins& bulletins) {
+  if (sites() > 1 || is_divided() || size() < 2 || size() > Seat::kMostRanks) return true;
+  std::array<RankId, Seat::kMostRanks> members{};
+  for (int rank = 0; rank < size(); ++rank) members[rank] = job_rank(rank);
+  std::optional<SeatHold> seat =
+      bulletins.take_seat(context_, std::span(members).first(size()), self_);
+  if (seat) seat_ = std::move(*seat);
+  return seat.has_value();
+}
+
 int Team::site_of(int rank) const {
   return static_cast<int>(std::ranges::upper_bound(site_starts_, rank) - site_starts_.begin()) - 1;
 }

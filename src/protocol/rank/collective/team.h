@@ -8,6 +8,7 @@
 #include "base/wrapping.h"
 #include "protocol/common/envelope.h"
 #include "protocol/common/job_shape.h"
+#include "protocol/rank/bulletin/bulletins.h"
 #include "protocol/rank/collective/tuning.h"
 
 namespace sluice::collective {
@@ -60,6 +61,11 @@ class Team {
   // This rank's side, as a team of its own.
   const Team& side() const { return *side_; }
 
+  // Has the team use bulletins, if it is on one machine and a hall is free. All members must call
+  // this or none, and last, since it cannot be taken back. False if the halls are damaged.
+  [[nodiscard]] bool take_seat(Bulletins& bulletins);
+  Seat* seat() const { return seat_.get(); }
+
   // Members start their operations in the same order, so they agree on these numbers.
   Serial next_operation() {
     const std::uint32_t number = operations_++;
@@ -99,6 +105,7 @@ class Team {
   int boundary_ = 0;
   std::unique_ptr<const Team> side_;
   std::uint32_t operations_ = kCounterOrigin;
+  SeatHold seat_;
   std::uint32_t series_ = 0;
   Stamp history_ = 0;
 };

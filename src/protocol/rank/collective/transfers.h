@@ -24,7 +24,9 @@ class Transfers {
   Transfers(Operation& operation, int capacity)
       : operation_(operation),
         capacity_(capacity),
-        storage_(operation.pool(), capacity * sizeof(Slot)) {}
+        storage_(operation.pool(), capacity * sizeof(Slot)) {
+    operation.decline_to_meet();
+  }
 
   // For an exchange, in which no rank can run ahead anyway. Long messages within the site then wait
   // for their receives, which spares them a copy.

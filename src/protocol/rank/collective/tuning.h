@@ -41,6 +41,16 @@ struct Tuning {
   // In an exchange within a site, a handshake costs less than keeping a copy of this much.
   std::size_t uncopied_bytes = 32 * kKiB;
 
+  // On bulletins, data is posted in pieces of this size, and reduced in chunks of twice that.
+  std::size_t posted_piece_bytes = 32 * kKiB;
+  // Longer blocks of a scatter or an alltoall go as messages.
+  std::size_t dealt_bytes = 8 * kKiB;
+  // If all ranks' vectors together are longer, the ranks share the work of combining them.
+  std::size_t unshared_bytes = 16 * kKiB;
+  // Messages are faster for a longer reduction whose result not all ranks need. They are for a scan
+  // whose vectors together are twice as long.
+  std::size_t posted_reduction_bytes = 128 * kKiB;
+
   // How many peers a rank deals with at once when it has to deal with all.
   int window = 32;
   // No rank gets further ahead of another than this many operations.

@@ -1,5 +1,6 @@
 // All algorithms work in the program's own buffer, and so need no scratch space.
 #include "protocol/rank/collective/collectives.h"
+#include "protocol/rank/collective/meeting/algorithms.h"
 #include "protocol/rank/collective/moving/spread.h"
 #include "protocol/rank/collective/transfers.h"
 
@@ -129,9 +130,7 @@ bool is_worth_a_ring(const Operation& op, std::uint64_t total_bytes) {
          (sites <= tuning.window || total_bytes / sites >= tuning.piece_bytes);
 }
 
-}  // namespace
-
-Step allgather(Operation& op, View input, const Blocks& output) {
+Step allgather_by_messages(Operation& op, View input, const Blocks& output) {
   op.copy_own(input, output.block(op.self()));
   const std::uint64_t total_bytes = output.range({0, op.size()}).bytes();
   const Team& team = op.team();
@@ -144,6 +143,13 @@ Step allgather(Operation& op, View input, const Blocks& output) {
   } else {
     co_await allgather_by_tree(op, output);
   }
+}
+
+}  // namespace
+
+Step allgather(Operation& op, View input, const Blocks& output) {
+  if (op.can_meet()) return meeting::allgather(op, input, output);
+  return allgather_by_messages(op, input, output);
 }
 
 }  // namespace sluice::collective

@@ -1,4 +1,5 @@
 #include "protocol/rank/collective/collectives.h"
+#include "protocol/rank/collective/meeting/algorithms.h"
 #include "protocol/rank/collective/moving/empty_blocks.h"
 #include "protocol/rank/collective/moving/spread.h"
 #include "protocol/rank/collective/run_ahead.h"
@@ -107,6 +108,11 @@ Step alltoall_in_place(Operation& op, const Blocks& blocks, bool skips_empty) {
 }  // namespace
 
 Step alltoall(Operation& op, const Blocks& input, const Blocks& output) {
+  if (op.can_meet() && &input != &output) {
+    co_await meeting::alltoall(op, input, output);
+    co_return;
+  }
+  op.decline_to_meet();
   co_await limit_run_ahead(op);
   bool skips_empty = false;
   if (!output.is_uniform() && op.size() >= op.tuning().window) {

@@ -1,6 +1,7 @@
 #include <bit>
 
 #include "protocol/rank/collective/collectives.h"
+#include "protocol/rank/collective/meeting/algorithms.h"
 #include "protocol/rank/collective/moving/spread.h"
 #include "protocol/rank/collective/run_ahead.h"
 
@@ -56,6 +57,11 @@ bool is_worth_stripes(const Operation& op, const View& data) {
          team.has_equal_sites();
 }
 
+Step broadcast_by_messages(Operation& op, View data, int root) {
+  co_await limit_run_ahead(op);
+  co_await spread_from(op, data, root);
+}
+
 }  // namespace
 
 // The last children have the furthest to go, so they are served first.
@@ -80,8 +86,8 @@ Step spread_from(Operation& op, View data, int root) {
 }
 
 Step broadcast(Operation& op, View data, int root) {
-  co_await limit_run_ahead(op);
-  co_await spread_from(op, data, root);
+  if (op.can_meet()) return meeting::broadcast(op, data, root);
+  return broadcast_by_messages(op, data, root);
 }
 
 }  // namespace sluice::collective

@@ -1,5 +1,6 @@
 // Small blocks are bundled along a tree. Others go straight between their rank and the root.
 #include "protocol/rank/collective/collectives.h"
+#include "protocol/rank/collective/meeting/algorithms.h"
 #include "protocol/rank/collective/moving/direct_blocks.h"
 #include "protocol/rank/collective/run_ahead.h"
 #include "protocol/rank/collective/transfers.h"
@@ -67,6 +68,30 @@ Step scatter_bundled(Operation& op, const Blocks& input, View output, int root,
 // In a large team a rank sends only when the root calls for its block, having posted the receive.
 bool root_calls_for_blocks(const Operation& op) { return op.size() > 2 * op.tuning().window; }
 
+Step gather_by_messages(Operation& op, View input, const Blocks& output, int root, bool uniform) {
+  co_await limit_run_ahead(op);
+  const std::uint64_t block_bytes = op.self() == root ? output.block(root).bytes() : input.bytes();
+  if (uniform && is_worth_bundling(op, block_bytes)) {
+    co_await gather_bundled(op, input, output, root, block_bytes);
+  } else if (op.self() == root) {
+    co_await collect_blocks(op, {0, op.size()}, input, output, !uniform);
+  } else {
+    co_await hand_in_block(op, input, root);
+  }
+}
+
+Step scatter_by_messages(Operation& op, const Blocks& input, View output, int root, bool uniform) {
+  co_await limit_run_ahead(op);
+  const std::uint64_t block_bytes = op.self() == root ? input.block(root).bytes() : output.bytes();
+  if (uniform && is_worth_bundling(op, block_bytes)) {
+    co_await scatter_bundled(op, input, output, root, block_bytes);
+  } else if (op.self() == root) {
+    co_await deal_blocks(op, {0, op.size()}, input, output, !uniform);
+  } else {
+    co_await take_block(op, output, root, !uniform);
+  }
+}
+
 }  // namespace
 
 Step collect_blocks(Operation& op, RankRange ranks, View own, const Blocks& output,
@@ -115,27 +140,13 @@ Step take_block(Operation& op, View output, int root, bool may_be_short) {
 // Programs often give the receiver of an uneven block only an upper bound, so that is allowed.
 
 Step gather(Operation& op, View input, const Blocks& output, int root, bool uniform) {
-  co_await limit_run_ahead(op);
-  const std::uint64_t block_bytes = op.self() == root ? output.block(root).bytes() : input.bytes();
-  if (uniform && is_worth_bundling(op, block_bytes)) {
-    co_await gather_bundled(op, input, output, root, block_bytes);
-  } else if (op.self() == root) {
-    co_await collect_blocks(op, {0, op.size()}, input, output, !uniform);
-  } else {
-    co_await hand_in_block(op, input, root);
-  }
+  if (op.can_meet()) return meeting::gather(op, input, output, root, uniform);
+  return gather_by_messages(op, input, output, root, uniform);
 }
 
 Step scatter(Operation& op, const Blocks& input, View output, int root, bool uniform) {
-  co_await limit_run_ahead(op);
-  const std::uint64_t block_bytes = op.self() == root ? input.block(root).bytes() : output.bytes();
-  if (uniform && is_worth_bundling(op, block_bytes)) {
-    co_await scatter_bundled(op, input, output, root, block_bytes);
-  } else if (op.self() == root) {
-    co_await deal_blocks(op, {0, op.size()}, input, output, !uniform);
-  } else {
-    co_await take_block(op, output, root, !uniform);
-  }
+  if (op.can_meet()) return meeting::scatter(op, input, output, root, uniform);
+  return scatter_by_messages(op, input, output, root, uniform);
 }
 
 }  // namespace sluice::collective

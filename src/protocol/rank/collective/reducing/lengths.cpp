@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "protocol/rank/collective/meeting/algorithms.h"
 #include "protocol/rank/collective/reducing/short_reductions.h"
 
 namespace sluice::collective {
@@ -30,14 +31,19 @@ class Widening final : public Reduction {
   }
 };
 
-}  // namespace
-
-Step compare_lengths(Operation& op, std::uint64_t bytes) {
+Step compare_lengths_by_messages(Operation& op, std::uint64_t bytes) {
   Lengths all{bytes, bytes};
   const View view(reinterpret_cast<std::byte*>(&all), bytes > 0 ? sizeof all : 0);
   Widening widening;
   co_await allreduce_short(op, view, view, widening);
   if (all.least != all.most) op.note(bytes < all.most ? Mismatch::kTooLong : Mismatch::kTooShort);
+}
+
+}  // namespace
+
+Step compare_lengths(Operation& op, std::uint64_t bytes) {
+  if (op.can_meet()) return meeting::compare_lengths(op, bytes);
+  return compare_lengths_by_messages(op, bytes);
 }
 
 }  // namespace sluice::collective

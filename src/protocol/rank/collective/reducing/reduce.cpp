@@ -1,5 +1,6 @@
 // Barrier and the reductions over a whole team: which algorithm, and long vectors in segments.
 #include "protocol/rank/collective/collectives.h"
+#include "protocol/rank/collective/meeting/algorithms.h"
 #include "protocol/rank/collective/reducing/halving.h"
 #include "protocol/rank/collective/reducing/lengths.h"
 #include "protocol/rank/collective/reducing/short_reductions.h"
@@ -109,20 +110,17 @@ Step reduce_long(Operation& op, View input, const Recipients& to, Reduction& red
   }
 }
 
-}  // namespace
-
-Step barrier(Operation& op) { return allreduce_short(op, {}, {}, nothing_to_combine); }
-
-Step allreduce(Operation& op, View input, View output, Reduction& reduction) {
-  SLUICE_CHECK(input.bytes() == output.bytes());
-  if (op.size() == 1) return reduce_alone(op, input, output);
-  if (is_short(op, input)) return allreduce_short(op, input, output, reduction);
-  return allreduce_long(op, input, output, reduction);
+bool meets(const Operation& op, const Reduction& reduction) {
+  return op.can_meet() && meeting::has_short_elements(reduction);
 }
 
-Step reduce(Operation& op, View input, View output, Reduction& reduction, int root) {
-  SLUICE_CHECK(op.self() != root || input.bytes() == output.bytes());
-  co_await limit_run_ahead(op);
+meeting::Work work_for(const Operation& op, const View& input) {
+  const bool is_much = input.bytes() > op.tuning().unshared_bytes / op.size();
+  return is_much && op.size() > 2 ? meeting::Work::kShared : meeting::Work::kEachForItself;
+}
+
+Step reduce_by_messages(Operation& op, View input, View output, Reduction& reduction, int root) {
+  if (!op.can_meet() || is_short(op, input)) co_await limit_run_ahead(op);
   if (op.size() == 1) {
     op.copy_own(input, output);
   } else if (is_short(op, input)) {
@@ -134,10 +132,8 @@ Step reduce(Operation& op, View input, View output, Reduction& reduction, int ro
   }
 }
 
-Step reduce_scatter(Operation& op, View input, View output, const Partition& shares,
-                    Reduction& reduction) {
-  SLUICE_CHECK(input.bytes() == shares.offset(op.size()));
-  SLUICE_CHECK(output.bytes() == shares.bytes(op.self()));
+Step reduce_scatter_by_messages(Operation& op, View input, View output, const Partition& shares,
+                                Reduction& reduction) {
   if (op.size() == 1) {
     op.copy_own(input, output);
   } else if (is_short(op, input)) {
@@ -145,10 +141,47 @@ Step reduce_scatter(Operation& op, View input, View output, const Partition& sha
     co_await allreduce_short(op, input, View(result.data(), input.bytes()), reduction);
     output.write(result.data() + shares.offset(op.self()));
   } else {
-    co_await limit_run_ahead(op);
+    if (!op.can_meet()) co_await limit_run_ahead(op);
     const Recipients to{shares, 0, output, shares.offset(op.self())};
     co_await reduce_long(op, input, to, reduction);
   }
+}
+
+}  // namespace
+
+Step barrier(Operation& op) {
+  if (op.can_meet()) return meeting::compare_lengths(op, 0);
+  return allreduce_short(op, {}, {}, nothing_to_combine);
+}
+
+Step allreduce(Operation& op, View input, View output, Reduction& reduction) {
+  SLUICE_CHECK(input.bytes() == output.bytes());
+  if (op.size() == 1) return reduce_alone(op, input, output);
+  if (meets(op, reduction)) {
+    return meeting::reduce(op, input, {output, 0, op.size()}, reduction, work_for(op, input));
+  }
+  if (is_short(op, input)) return allreduce_short(op, input, output, reduction);
+  return allreduce_long(op, input, output, reduction);
+}
+
+Step reduce(Operation& op, View input, View output, Reduction& reduction, int root) {
+  SLUICE_CHECK(op.self() != root || input.bytes() == output.bytes());
+  if (!meets(op, reduction) || input.bytes() > op.tuning().posted_reduction_bytes)
+    return reduce_by_messages(op, input, output, reduction, root);
+  const meeting::Wish wish = op.self() == root ? meeting::Wish{output, 0, op.size()}
+                                               : meeting::Wish{.compares_with_all = false};
+  return meeting::reduce(op, input, wish, reduction, work_for(op, input));
+}
+
+Step reduce_scatter(Operation& op, View input, View output, const Partition& shares,
+                    Reduction& reduction) {
+  SLUICE_CHECK(input.bytes() == shares.offset(op.size()));
+  SLUICE_CHECK(output.bytes() == shares.bytes(op.self()));
+  if (!meets(op, reduction) || input.bytes() > op.tuning().posted_reduction_bytes)
+    return reduce_scatter_by_messages(op, input, output, shares, reduction);
+  const bool is_one_chunk = input.bytes() <= 2 * op.tuning().posted_piece_bytes;
+  return meeting::reduce(op, input, {output, shares.offset(op.self()), op.size()}, reduction,
+                         is_one_chunk ? meeting::Work::kEachForItself : meeting::Work::kShared);
 }
 
 }  // namespace sluice::collective

@@ -19,6 +19,9 @@ class Reduction {
   virtual void combine(const std::byte* left, const std::byte* right, std::byte* out,
                        std::size_t bytes) = 0;
 
+  // A user's function is given a pointer through which it can, although it should not.
+  virtual bool may_change_left() const { return false; }
+
   // The most whole elements that fit in `bytes`, but at least one, in bytes.
   std::size_t whole_elements(std::size_t bytes) const {
     return bytes < element_bytes_ ? element_bytes_ : bytes - bytes % element_bytes_;

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "protocol/rank/collective/collectives.h"
+#include "protocol/rank/collective/meeting/algorithms.h"
 #include "protocol/rank/collective/reducing/lengths.h"
 #include "protocol/rank/collective/transfers.h"
 
@@ -88,7 +89,7 @@ Step scan_in_segments(Operation& op, View input, View output, Reduction& reducti
   const std::size_t segment = reduction.whole_elements(op.tuning().segment_bytes / 2);
   // A rank may have no room for a huge element. Once it has begun, the others are told of that.
   const bool compares_with_data =
-      lengths_can_go_with_the_data(op) && segment <= op.tuning().segment_bytes;
+      !op.can_meet() && lengths_can_go_with_the_data(op) && segment <= op.tuning().segment_bytes;
   if (!compares_with_data) co_await compare_lengths(op, input.bytes());
   if (!op.is_sound()) co_return;
   const View first = input.part_up_to(0, segment);
@@ -105,14 +106,24 @@ Step scan_in_segments(Operation& op, View input, View output, Reduction& reducti
   }
 }
 
+// On bulletins each rank combines its whole prefix, which is too much for the last of many.
+Step any_scan(Operation& op, View input, View output, Reduction& reduction, bool inclusive) {
+  if (!op.can_meet() || !meeting::has_short_elements(reduction) ||
+      input.bytes() > 2 * op.tuning().posted_reduction_bytes / op.size()) {
+    return scan_in_segments(op, input, output, reduction, inclusive);
+  }
+  return meeting::reduce(op, input, {output, 0, op.self() + inclusive}, reduction,
+                         meeting::Work::kEachForItself);
+}
+
 }  // namespace
 
 Step scan(Operation& op, View input, View output, Reduction& reduction) {
-  return scan_in_segments(op, input, output, reduction, true);
+  return any_scan(op, input, output, reduction, true);
 }
 
 Step exclusive_scan(Operation& op, View input, View output, Reduction& reduction) {
-  return scan_in_segments(op, input, output, reduction, false);
+  return any_scan(op, input, output, reduction, false);
 }
 
 }  // namespace sluice::collective

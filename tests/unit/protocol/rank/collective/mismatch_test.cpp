@@ -57,6 +57,18 @@ TEST(TruncatedBlock, LeavesTheOthersOfAnAlltoallWhole) {
   data.expect_only_rank_zero_to_suffer(job);
 }
 
+TEST(TruncatedBlock, LeavesTheOthersOfAMeetingWhole) {
+  for (const std::size_t dealt_bytes : {kWord, 2 * kWord}) {
+    TestJob job(
+        {.shape = {kRanks, 1}, .tuning = {.dealt_bytes = dealt_bytes}, .has_bulletins = true});
+    ShortOfRoomAtRankZero data(kRanks, kRanks);
+    ASSERT_TRUE(job.run([&](Operation& op) {
+      return alltoall(op, data.inputs[op.self()], data.outputs[op.self()]);
+    }));
+    data.expect_only_rank_zero_to_suffer(job);
+  }
+}
+
 TEST(TruncatedBlock, LeavesTheOtherSideWhole) {
   TestJob job({.shape = {kRanks, 2}, .tuning = kNarrow, .boundary = kRanks / 2});
   ShortOfRoomAtRankZero data(kRanks, kRanks / 2);

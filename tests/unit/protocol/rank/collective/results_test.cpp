@@ -81,6 +81,25 @@ TEST_P(CollectiveResults, SitesOfOneSize) {
   }
 }
 
+TEST_P(CollectiveResults, OnBulletins) {
+  Tuning small = kMiniature;
+  small.posted_piece_bytes = 100;
+  small.dealt_bytes = 24;
+  small.unshared_bytes = 200;
+  small.posted_reduction_bytes = 1000;
+  unsigned seed = 0;
+  for (const int ranks : {1, 2, 3, 4, 5, 7, 8, 13, 33, 64, 65}) {
+    JobPlan plan{.shape = {ranks, 1}, .tuning = small, .seed = ++seed, .has_bulletins = true};
+    check(plan, {0, 1, 2, 3, 7, 25, 26, GetParam().has_blocks ? 40U : 333U});
+  }
+  for (const int ranks : {2, 5}) {
+    JobPlan plan{
+        .shape = {8, 1}, .members = {6, 1, 7, 0, 3}, .seed = ++seed, .has_bulletins = true};
+    plan.members.resize(ranks);
+    check(plan, {1, 12, 13, 1024, 1025, 4097, 9000, 16'000, 40'000});
+  }
+}
+
 TEST_P(CollectiveResults, RealSizesOfMessage) {
   for (const JobShape& shape : {JobShape{2, 1}, {7, 2}}) {
     check({shape}, {1100, 9000, GetParam().has_blocks ? 20'000U : 150'000U});

@@ -14,7 +14,8 @@ class TestJob::Rank final : public Port {
                   .ranks = job.plan_.shape.ranks,
                   .pool = {memory_.get(), job.plan_.pool_bytes},
                   .send_area = {memory_.get() + job.plan_.pool_bytes, job.plan_.pool_bytes},
-                  .max_payload = job.plan_.max_payload},
+                  .max_payload = job.plan_.max_payload,
+                  .bulletins = job.bulletins_},
                  *this) {}
 
   // Takes in one packet or moves the program on. False if there was nothing to do.
@@ -36,7 +37,7 @@ class TestJob::Rank final : public Port {
       ++operations_finished;
       return endpoint.pump(), true;
     }
-    return endpoint.pump() || advanced || had_packet;
+    return endpoint.pump() || advanced || had_packet || endpoint.bulletins().look(true);
   }
 
  private:
@@ -95,6 +96,12 @@ class TestJob::Rank final : public Port {
 };
 
 TestJob::TestJob(JobPlan plan) : plan_(std::move(plan)), random_(plan_.seed) {
+  if (const std::size_t bytes = BulletinMemory::bytes_for(plan_.shape.ranks);
+      bytes > 0 && plan_.has_bulletins) {
+    bulletin_memory_.emplace(os::Mapping::private_memory(bytes));
+    bulletins_ = {bulletin_memory_->bytes().data(), 0, plan_.shape.ranks};
+    bulletins_.initialize();
+  }
   for (RankId rank = 0; rank < plan_.shape.ranks; ++rank) {
     ranks_.push_back(std::make_unique<Rank>(*this, rank));
   }
@@ -105,6 +112,7 @@ TestJob::TestJob(JobPlan plan) : plan_(std::move(plan)), random_(plan_.seed) {
   for (const RankId member : plan_.members) {
     ranks_[member]->team.emplace(plan_.shape, plan_.members, size(), 1, plan_.tuning);
     if (plan_.boundary != 0) ranks_[member]->team->divide(plan_.shape, plan_.boundary);
+    SLUICE_CHECK(ranks_[member]->team->take_seat(ranks_[member]->endpoint.bulletins()));
     members_.push_back(ranks_[member].get());
   }
 }
@@ -119,6 +127,19 @@ bool TestJob::run(const Program& program, int times) {
     members_[rank]->operations_left = rank == held_back_ ? 0 : times;
     wake(*members_[rank]);
   }
+  times_ = times;
+  return run_to_end();
+}
+
+bool TestJob::release() {
+  for (Rank* member : members_) member->endpoint.bulletins().renew();
+  Rank& held = *members_[std::exchange(held_back_, -1)];
+  held.operations_left = times_;
+  wake(held);
+  return run_to_end();
+}
+
+bool TestJob::run_to_end() {
   for (serve_until_quiet(); std::exchange(alerted_, false); serve_until_quiet()) {
     for (const auto& rank : ranks_) {
       rank->endpoint.on_recovered();

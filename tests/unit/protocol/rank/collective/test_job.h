@@ -6,6 +6,7 @@
 #include <memory>
 #include <random>
 
+#include "os/mapping.h"
 #include "protocol/rank/collective/collectives.h"
 
 namespace sluice::collective {
@@ -17,7 +18,8 @@ struct JobPlan {
   std::size_t pool_bytes = 256 * kKiB;
   std::size_t max_payload = kMaxPayload;
   unsigned seed = 1;
-  int boundary = 0;  // if not 0, the team is divided there into two sides
+  int boundary = 0;            // if not 0, the team is divided there into two sides
+  bool has_bulletins = false;  // for a job of one machine
 };
 
 // Messages of the collectives, without acknowledgements and the like.
@@ -47,20 +49,27 @@ class TestJob {
   const Traffic& traffic() const { return traffic_; }  // of the last run
   std::size_t peak_scratch_bytes() const;
   std::uint64_t peak_pool_bytes() const;
+  Bulletin& bulletin(int rank) const { return bulletins_.bulletin(0, plan_.members[rank]); }
+  // Lets the member that was held back start, after all have renewed their bulletins.
+  [[nodiscard]] bool release();
 
  private:
   class Rank;
 
   void wake(Rank& rank);
   void serve_until_quiet();
+  bool run_to_end();
 
   JobPlan plan_;
   std::mt19937 random_;
+  std::optional<os::Mapping> bulletin_memory_;
+  BulletinMemory bulletins_;
   std::vector<std::unique_ptr<Rank>> ranks_;
   std::vector<Rank*> members_;
   std::vector<Rank*> runnable_;
   const Program* program_ = nullptr;
   int held_back_ = -1;
+  int times_ = 0;
   bool alerted_ = false;
   Traffic traffic_;
 };
