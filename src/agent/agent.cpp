@@ -8,7 +8,6 @@
 #include "agent/core_supply.h"
 #include "agent/crash_watch.h"
 #include "agent/inbox_watch.h"
-#include "agent/network.h"
 #include "agent/shared_ranks.h"
 #include "agent/socket_exchange.h"
 #include "base/wrapping.h"
@@ -89,7 +88,7 @@ struct Agent::Parts {
         ranks(segment, !setup.owner_fails_ranks,
               [this](std::int32_t index) { return crashes.is_runnable(index); }),
         crashes(segment, setup.rank_pids),
-        network(loop, std::move(setup.listener), setup.addresses),
+        network(loop, std::move(setup.listener), setup.addresses, setup.as_seen_here),
         lanes(loop, segment, network),
         sockets(loop, segment, network, lanes),
         machine({.job = setup.job,
@@ -101,7 +100,8 @@ struct Agent::Parts {
                  .world_ranks = std::move(setup.world_ranks),
                  .start_timeout = setup.start_timeout,
                  .has_path_to_root = setup.has_path_to_root,
-                 .is_late = setup.is_late},
+                 .is_late = setup.is_late,
+                 .whole_list = std::move(setup.whole_list)},
                 network, ranks, os::now()) {
     os::mark_as_ours(segment_fd.get());
     os::mark_as_ours(bell.get());

@@ -13,10 +13,12 @@
 // the Agent.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "agent/network.h"
 #include "os/cpu_set.h"
 #include "os/event_loop.h"
 #include "os/socket_address.h"
@@ -29,8 +31,8 @@ struct AgentSetup {
   NodeId self = 0;
   JobKey key{};
   os::FileDescriptor listener;                // none in a job of one machine
-  std::vector<os::SocketAddress> addresses;   // by machine
-  std::vector<std::string> host_names;        // by machine
+  std::vector<os::SocketAddress> addresses;   // by machine; at least the first contacts
+  std::vector<std::string> host_names;        // likewise
   std::int32_t nodes_on_host = 1;             // how many of the job's machines share these cores
   Duration grace = std::chrono::seconds(10);  // a rank that lost its agent ends itself after this
   bool is_supervised = false;                 // someone else tells the user if this agent fails
@@ -44,6 +46,8 @@ struct AgentSetup {
   bool is_late = false;                                             // likewise
   // Called at each turn, for the last time when the job has started or failed. It may fail the job.
   std::function<void(Machine&, Time now)> while_starting;
+  std::vector<Listing> whole_list;  // see MachineConfig
+  AddressView as_seen_here = std::identity();
 };
 
 class Agent {

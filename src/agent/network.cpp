@@ -77,6 +77,7 @@ struct Network::Parts {
   os::EventLoop& loop;
   os::FileDescriptor listener;
   std::vector<os::SocketAddress> addresses;
+  AddressView as_seen_here;
   LinkSet* links = nullptr;
   std::optional<PingSocket> pings;
 
@@ -168,8 +169,8 @@ void Network::Parts::report_failed_dials() {
 }
 
 Network::Network(os::EventLoop& loop, os::FileDescriptor listener,
-                 std::vector<os::SocketAddress> addresses)
-    : parts_(new Parts{loop, std::move(listener), std::move(addresses)}) {
+                 std::vector<os::SocketAddress> addresses, AddressView as_seen_here)
+    : parts_(new Parts{loop, std::move(listener), std::move(addresses), std::move(as_seen_here)}) {
   SLUICE_CHECK(sodium_init() >= 0);
   if (parts_->listener) prepare_link_listener(parts_->listener.get());
 }
@@ -208,6 +209,10 @@ os::FileDescriptor Network::give_away(ConnectionId connection) {
   SLUICE_CHECK(entry);
   parts_->loop.remove(entry.mapped().fd.get());
   return std::move(entry.mapped().fd);
+}
+
+void Network::learn_address(NodeId peer, std::string_view address) {
+  parts_->addresses.at(peer) = parts_->as_seen_here(os::SocketAddress::unpack(address));
 }
 
 ConnectionId Network::dial(NodeId peer) {

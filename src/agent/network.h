@@ -7,6 +7,7 @@
 // links are valid only during that call.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -16,11 +17,14 @@
 
 namespace sluice {
 
+// Turns an address in the list of machines into the one that this machine must dial.
+using AddressView = std::function<os::SocketAddress(os::SocketAddress)>;
+
 class Network : public Wire {
  public:
   // `listener` is listening already; a job of one machine has none. `addresses` is by machine.
   Network(os::EventLoop& loop, os::FileDescriptor listener,
-          std::vector<os::SocketAddress> addresses);
+          std::vector<os::SocketAddress> addresses, AddressView as_seen_here = std::identity());
   ~Network() override;
 
   // Starts passing the sockets' events on.
@@ -31,6 +35,7 @@ class Network : public Wire {
   // The links and their guests hear no more of this connection.
   os::FileDescriptor give_away(ConnectionId connection);
 
+  void learn_address(NodeId peer, std::string_view address) override;
   ConnectionId dial(NodeId peer) override;
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override;
   void send_datagram(NodeId peer, ConstBytes datagram) override;

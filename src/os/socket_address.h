@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include <cstdint>
+#include <string>
 
 namespace sluice::os {
 
@@ -18,6 +19,17 @@ union SocketAddress {
   }
   void set_port(std::uint16_t port) {
     (any.sa_family == AF_INET ? v4.sin_port : v6.sin6_port) = htons(port);
+  }
+
+  // Its bytes without the zeros at their end, which leaves 8 of an IPv4 address.
+  std::string pack() const {
+    const std::string_view bytes(reinterpret_cast<const char*>(this), length());
+    return std::string(bytes.substr(0, bytes.find_last_not_of('\0') + 1));
+  }
+  static SocketAddress unpack(std::string_view bytes) {
+    SocketAddress address;
+    bytes.copy(reinterpret_cast<char*>(&address), sizeof address);
+    return address;
   }
 };
 

@@ -206,9 +206,10 @@ class MachineScript {
   }
 
   void send_record() {
+    constexpr int kKinds = static_cast<int>(RecordKind::kMachineList) + 2;  // one is unknown
     const NodeId peer = any_peer();
     const auto or_any = [&](NodeId usual) { return byte() < 192 ? usual : byte() % 5; };
-    RecordHeader header{static_cast<RecordKind>(byte() % 16), 0, or_any(peer), or_any(self_)};
+    RecordHeader header{static_cast<RecordKind>(byte() % kKinds), 0, or_any(peer), or_any(self_)};
     const Blob body = body_of(header.kind, header.origin);
     header.body_bytes = static_cast<std::uint32_t>(byte() == 255 ? word() : body.size());
     send(peer, header, body);

@@ -4,6 +4,7 @@
 // with an Invitation, and the keeper calls the front. For each attempt it forks an agent.
 #pragma once
 
+#include "launch/address_book.h"
 #include "launch/net/secure_connection.h"
 #include "launch/run_options.h"
 #include "os/socket_address.h"
@@ -59,22 +60,18 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Invitation, build, secret, keepe
 struct Whereabouts {
   std::string host_name;
   std::string boot_id;
-  std::string link_address;  // the bytes of an os::SocketAddress; loopback is the front's host
+  std::string link_address;  // a packed os::SocketAddress; loopback is the front's host
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Whereabouts, host_name, boot_id, link_address)
 
-// Every machine gets all the addresses and names, so they are packed.
 struct Orders {
   std::int32_t attempt = 0;
   NodeId machine = 0;
   std::string seed;  // of this attempt's key, so that no message of another can enter it
-  std::string link_addresses;
-  std::string host_names;  // a line each
-  std::int32_t nodes_on_host = 1;
+  AddressExcerpt addresses;
   std::int64_t elapsed_ns = 0;  // of the whole job
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Orders, attempt, machine, seed, link_addresses, host_names,
-                                   nodes_on_host, elapsed_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Orders, attempt, machine, seed, addresses, elapsed_ns)
 
 // Of rank 0's input, so much is reported on as it is read.
 inline constexpr std::size_t kLongestLoan = 4 * kKiB;

@@ -180,14 +180,13 @@ void Front::begin_attempt() {
   Orders orders{.attempt = coordinator_.attempts() - 1,
                 .seed = random_bytes(32),
                 .elapsed_ns = (os::now() - began_).count()};
-  std::map<std::string, std::int32_t> nodes_by_boot;
+  AddressBook book(options_.job);
   for (const KeeperId keeper : coordinator_.roster()) {
-    orders.link_addresses += whereabouts_[keeper].link_address;
-    orders.host_names += host_of(keeper) + "\n";
-    ++nodes_by_boot[whereabouts_[keeper].boot_id];
+    const Whereabouts& where = whereabouts_[keeper];
+    book.add(host_of(keeper), where.boot_id, os::SocketAddress::unpack(where.link_address));
   }
   for (const KeeperId keeper : coordinator_.roster()) {
-    orders.nodes_on_host = nodes_by_boot[whereabouts_[keeper].boot_id];
+    orders.addresses = book.excerpt_for(orders.machine);
     switchboard_.line(keeper).send(Word::kBegin, orders);
     ++orders.machine;
   }

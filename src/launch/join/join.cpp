@@ -117,23 +117,21 @@ AgentSetup Applicant::take_place_in(const JoinRoster& roster) {
                    .self = application.node,
                    .key = derive_key(key, {"job key", roster.seed}),
                    .listener = std::move(link_listener),
-                   .host_names = roster.host_names,
-                   .nodes_on_host = roster.nodes_on_host.at(application.node),
                    .grace = options.grace,
                    .start_timeout = options.start_timeout(),
                    .has_path_to_root = roster.can_check_in && roster.links_use_joins_network};
-  for (NodeId node = 0; node < options.job.shape.nodes; ++node) {
-    const std::uint16_t port = roster.link_ports.at(node);
-    const std::string& host = roster.hosts.at(node);
-    // A link-local address ends in machine 0's name for the interface, which is not ours.
-    const std::size_t zone = application.node == 0 ? std::string::npos : host.find('%');
-    os::SocketAddress seen = resolve(host.substr(0, zone), port);
-    if (zone != std::string::npos) seen.v6.sin6_scope_id = join_address.v6.sin6_scope_id;
+  setup.as_seen_here = [machine_zero = join_address, is_guest = application.node != 0,
+                        stays_on_host =
+                            explicit_loopback(*options.join).has_value()](os::SocketAddress seen) {
+    // A link-local address has machine 0's number for the interface, which is not ours.
+    if (is_guest && seen.any.sa_family == AF_INET6 && seen.v6.sin6_scope_id != 0) {
+      seen.v6.sin6_scope_id = machine_zero.v6.sin6_scope_id;
+    }
     // Loopback there means machine 0's host, which we reach as we reached machine 0.
-    const bool is_machine_zeros =
-        is_loopback(seen) && (application.node != 0 || explicit_loopback(*options.join));
-    setup.addresses.push_back(is_machine_zeros ? with_port(join_address, port) : seen);
-  }
+    const bool is_machine_zeros = is_loopback(seen) && (is_guest || stays_on_host);
+    return is_machine_zeros ? with_port(machine_zero, port_of(seen)) : seen;
+  };
+  roster.addresses.copy_into(setup);
   return setup;
 }
 

@@ -2,14 +2,14 @@
 //
 // At first they know only the address of machine 0 and the job's secret. Every other machine, a
 // guest, calls machine 0, sends an Application and is told at which launch it has a seat. When all
-// know that, machine 0 (JoinHost) answers each with the JoinRoster, from which they all derive the
-// same addresses and the same key for the job. If the job cannot start, it answers with a refusal
-// instead.
+// know that, machine 0 (JoinHost) answers each with a JoinRoster, which has the addresses that
+// its agent needs first, and the seed of the job's key. If the job cannot start, it answers with a
+// refusal instead.
 #pragma once
 
 #include <map>
 
-#include "agent/agent.h"
+#include "launch/address_book.h"
 #include "launch/net/secure_connection.h"
 #include "launch/run_options.h"
 
@@ -40,20 +40,16 @@ inline Application introduction_of(const Application& whole) {
           .host_name = whole.host_name};
 }
 
-// Columns by machine, which keeps it small: everyone gets all of it.
 struct JoinRoster {
   // Of the job's key; random. It must stay hidden: with it, a link's handshake would confirm a
   // guess of the secret.
   std::string seed;
-  std::vector<std::string> host_names;
-  std::vector<std::string> hosts;  // as machine 0 sees them, in numbers
-  std::vector<std::uint16_t> link_ports;
-  std::vector<std::int32_t> nodes_on_host;
+  AddressExcerpt addresses;   // as machine 0 sees them
   bool can_check_in = false;  // every machine with machine 0, during a slow start
   bool links_use_joins_network = true;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, host_names, hosts, link_ports, nodes_on_host,
-                                   can_check_in, links_use_joins_network)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, addresses, can_check_in,
+                                   links_use_joins_network)
 
 // Machine 0's answer has one of these keys.
 inline constexpr const char* kRosterKey = "roster";

@@ -71,8 +71,9 @@ class JoinHost {
   void on_closed(Door::Caller caller);
   std::optional<std::string> reason_to_refuse(const Application& application);
   void answer(Door::Caller caller, const Message& message);
+  Message outcome_for(NodeId node) const;
   void answer_everyone(const Message& message);
-  JoinRoster make_roster() const;
+  JoinRoster make_roster();
   Time deadline() const;
   std::string failure_line() const;
 
@@ -88,6 +89,7 @@ class JoinHost {
   std::map<NodeId, Disagreement> disagreements_;
   std::optional<NodeId> claimed_twice_;
   std::optional<Message> outcome_;            // the answer, once there is one
+  std::optional<AddressBook> book_;           // if that is a roster
   std::map<std::string, CheckIn> check_ins_;  // by attempt; see check_in.h
   Time next_look_{};
   std::optional<Message> news_of_failure_;

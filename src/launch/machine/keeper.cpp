@@ -119,10 +119,7 @@ class Keeper {
       listener_ = listen_from(is_unsure ? every_interface() : address, options_.first_port);
       address = with_port(address, port_of(local_address(listener_.get())));
     }
-    line().send(
-        Word::kReady,
-        Whereabouts{
-            os::host_name(), boot_id(), {reinterpret_cast<const char*>(&address), sizeof address}});
+    line().send(Word::kReady, Whereabouts{os::host_name(), boot_id(), address.pack()});
   } catch (const std::runtime_error& error) {
     line().send(Word::kUnfit, error.what());
   }
@@ -132,20 +129,15 @@ class Keeper {
                      .self = orders.machine,
                      .key = derive_key(Key{}, {"job key", orders.seed}),
                      .listener = std::move(listener_),
-                     .addresses = std::vector<os::SocketAddress>(options_.job.shape.nodes),
-                     .nodes_on_host = orders.nodes_on_host,
                      .grace = options_.restarts > 0
                                   ? std::min(options_.grace, kLongestGraceWithoutKeeper)
                                   : options_.grace,
                      .is_supervised = true,
                      .start_timeout = options_.start_timeout()};
-    orders.link_addresses.copy(reinterpret_cast<char*>(setup.addresses.data()),
-                               std::span(setup.addresses).size_bytes());
-    for (os::SocketAddress& address : setup.addresses) {
-      if (is_loopback(address)) address = with_port(uplink_.fronts_address(), port_of(address));
-    }
-    std::istringstream names(orders.host_names);
-    for (std::string name; std::getline(names, name);) setup.host_names.push_back(name);
+    setup.as_seen_here = [front = uplink_.fronts_address()](const os::SocketAddress& address) {
+      return is_loopback(address) ? with_port(front, port_of(address)) : address;
+    };
+    orders.addresses.copy_into(setup);
     return setup;
   }
 

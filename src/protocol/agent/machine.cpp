@@ -34,9 +34,10 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
         heavy_pairs(config.credit, config.job.shape.nodes),
         outflows(flow_config(config), grid, heavy_pairs, links, recovery),
         inflows(flow_config(config), links, ranks, heavy_pairs),
-        lifecycle({config.job, config.self, config.host_names, config.world_ranks,
-                   config.start_timeout, config.has_path_to_root, config.is_late},
-                  tree, links, ranks, now),
+        lifecycle(
+            {config.job, config.self, config.host_names, config.world_ranks, config.start_timeout,
+             config.has_path_to_root, config.is_late, config.whole_list},
+            tree, wire, links, ranks, now),
         digests(config.job.shape, config.self, tree, links, ranks, now),
         status_poll(config.job.shape, config.self, grid, links, *this) {
     if (!tree.is_root()) lifecycle.require_link(tree.parent(), LinkWatch::kAlways);
@@ -124,6 +125,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
       case RecordKind::kJobFailure:
       case RecordKind::kTermination:
       case RecordKind::kOutage:
+      case RecordKind::kMachineList:
         return lifecycle.on_record(peer, header.kind, body, now);
       case RecordKind::kStatusDigest:
         return digests.on_record(peer, body);
@@ -194,7 +196,7 @@ struct Machine::Parts final : LinkListener, Recovery::Traffic, StatusPoll::Subje
     }
   }
 
-  const MachineConfig config;
+  MachineConfig config;  // only its host names change, as they arrive
   Wire& wire;
   LocalRanks& ranks;
   Grid grid;

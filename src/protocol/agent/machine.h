@@ -27,6 +27,7 @@
 #include "protocol/agent/connection/connection_broker.h"
 #include "protocol/agent/flow/credit_limits.h"
 #include "protocol/agent/lane/lane_sockets.h"
+#include "protocol/agent/lifecycle/machine_list.h"
 #include "protocol/agent/link/link_set.h"
 #include "protocol/agent/recovery/recovery_limits.h"
 #include "protocol/agent/recovery/recovery_log.h"
@@ -52,6 +53,7 @@ struct MachineConfig {
   // Every machine has just reached machine 0, on the network that the links use.
   bool has_path_to_root = false;
   bool is_late = false;  // machine 0's answer was lost at first, so the start may be slow already
+  std::vector<Listing> whole_list;  // at machine 0, if the others know only their first contacts
 
   int world_rank(RankId rank) const { return world_rank_of(world_ranks, rank); }
 };

@@ -18,3 +18,11 @@ class Scale(LaunchTest):
 
     def test_two_hundred_machines_join(self):
         self.assert_sums(self.start_nodes(200, "-n", 200, subject(), "sum"), 200)
+
+    def test_ranks_connect_to_machines_that_only_the_tree_has_told_of(self):
+        """The ring of ranks leaves the grid's row and column at the end of each row."""
+        arguments = ("-n", 25, "--routing", "relayed", subject(), "large")
+        self.assert_succeeds(self.start("--local-nodes", 25, *arguments))
+        runs = self.start_nodes(25, *arguments)
+        self.assert_succeeds(*runs)
+        self.assertRegex(runs[0].out, r"rounds \d\d?\n")

@@ -38,6 +38,9 @@ MachineConfig Host::machine_config() const {
   };
   if (std::ranges::any_of(world_.scenario.faults, may_end_start)) config.start_timeout = 25s;
   Random(world_.seed).fill(config.key);
+  for (NodeId node = 0; self_ == 0 && node < config.job.shape.nodes; ++node) {
+    config.whole_list.push_back({.node = node, .address = std::to_string(node)});
+  }
   return config;
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/mark.h"
 #include "engine/violation.h"
+#include "protocol/agent/first_contacts.h"
 #include "world/world.h"
 
 namespace sluice::sim {
@@ -21,13 +22,27 @@ Instant first_retry(Instant lost, Instant healed) {
 
 class Network::Interface final : public Wire {
  public:
-  Interface(Network& network, NodeId node) : network_(network), node_(node) {}
+  Interface(Network& network, NodeId node, const FirstContacts& contacts)
+      : network_(network),
+        node_(node),
+        knows_address_(network.scenario_.job.shape.nodes, node == 0) {
+    for (const NodeId contact : contacts.of(node)) knows_address_[contact] = true;
+  }
 
-  ConnectionId dial(NodeId peer) override { return network_.dial(node_, peer); }
+  void learn_address(NodeId peer, std::string_view address) override {
+    SIM_EXPECT(address == std::to_string(peer), "machine {} has another's address for {}", node_,
+               peer);
+    knows_address_.at(peer) = true;
+  }
+  ConnectionId dial(NodeId peer) override {
+    expect_address_of(peer);
+    return network_.dial(node_, peer);
+  }
   std::size_t write(ConnectionId connection, std::span<const ConstBytes> pieces) override {
     return network_.write(connection, pieces);
   }
   void send_datagram(NodeId peer, ConstBytes bytes) override {
+    expect_address_of(peer);
     network_.datagrams_.send(node_, peer, bytes);
   }
   void close(ConnectionId connection) override {
@@ -40,8 +55,13 @@ class Network::Interface final : public Wire {
   bool listening = true;
 
  private:
+  void expect_address_of(NodeId peer) const {
+    SIM_EXPECT(knows_address_.at(peer), "machine {} has no address for {} yet", node_, peer);
+  }
+
   Network& network_;
   NodeId node_;
+  std::vector<bool> knows_address_;
 };
 
 Network::Network(World& world)
@@ -53,8 +73,9 @@ Network::Network(World& world)
       sockets_(1),
       cuts_(scenario_.job.shape.nodes * scenario_.job.shape.nodes) {
   sockets_[0].open = false;
+  const FirstContacts contacts(scenario_.job);
   for (NodeId node = 0; node < scenario_.job.shape.nodes; ++node) {
-    interfaces_.push_back(std::make_unique<Interface>(*this, node));
+    interfaces_.push_back(std::make_unique<Interface>(*this, node, contacts));
     retransmits_late_.push_back(random_.percent(70));
   }
 }

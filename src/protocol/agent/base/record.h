@@ -43,6 +43,8 @@ enum class RecordKind : std::uint32_t {
   kGoodbye,
   // Between machine 0 and every other, during a slow start. Likewise.
   kCheckIn,
+  // From parent to child, just before the first stage is passed.
+  kMachineList,
 };
 
 struct RecordHeader {

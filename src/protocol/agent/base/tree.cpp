@@ -18,25 +18,33 @@ std::int64_t parent_position(std::int64_t position, const JobSettings& job, Tree
   return level_above + (position - level) % parents;
 }
 
-}  // namespace
-
 // At most half of the positions have children, and those come first. So a second tree whose
 // positions start in the middle of the machines shares none of them with the first.
-Tree::Tree(const JobSettings& job, NodeId self, Which which)
-    : root_(which == Which::kFirst ? 0 : (job.shape.nodes + 1) / 2 % job.shape.nodes) {
+NodeId root_of(const JobSettings& job, Tree::Which which) {
+  return which == Tree::Which::kFirst ? 0 : (job.shape.nodes + 1) / 2 % job.shape.nodes;
+}
+
+}  // namespace
+
+std::optional<NodeId> Tree::parent_of(const JobSettings& job, NodeId node, Which which) {
   const NodeId nodes = job.shape.nodes;
-  const auto parent_of = [&](NodeId node) {
-    const std::int64_t position = (node + nodes - root_) % nodes;
-    return static_cast<NodeId>((parent_position(position, job, which) + root_) % nodes);
-  };
-  if (self != root_) parent_ = parent_of(self);
+  const NodeId root = root_of(job, which);
+  if (node == root) return std::nullopt;
+  const std::int64_t position = (node + nodes - root) % nodes;
+  return static_cast<NodeId>((parent_position(position, job, which) + root) % nodes);
+}
+
+Tree::Tree(const JobSettings& job, NodeId self, Which which)
+    : root_(root_of(job, which)), parent_(parent_of(job, self, which).value_or(-1)) {
+  const NodeId nodes = job.shape.nodes;
   for (NodeId node = 0; node < nodes; ++node) {
-    if (node != root_ && parent_of(node) == self) children_.push_back(node);
+    if (parent_of(job, node, which) == self) children_.push_back(node);
   }
   for (NodeId node = 0; node < nodes && !children_.empty(); ++node) {
     int levels = 0;
     NodeId above = node;
-    for (; above != self && above != root_; ++levels) above = parent_of(above);
+    for (; above != self && above != root_; ++levels)
+      above = parent_of(job, above, which).value_or(root_);
     if (above == self) height_ = std::max(height_, levels);
   }
 }

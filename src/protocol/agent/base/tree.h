@@ -5,6 +5,7 @@
 // children in both, and siblings in one tree have different parents in the other where possible.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/agent/base/record.h"
@@ -16,6 +17,9 @@ class Tree {
   enum class Which : std::uint8_t { kFirst, kSecond };
 
   Tree(const JobSettings& job, NodeId self, Which which = Which::kFirst);
+
+  // Nothing for the root. Unlike making a Tree, it does not look at every machine.
+  static std::optional<NodeId> parent_of(const JobSettings& job, NodeId node, Which which);
 
   NodeId root() const { return root_; }
   bool is_root() const { return parent_ < 0; }

@@ -1,5 +1,7 @@
 #include "protocol/agent/flow/grid.h"
 
+#include <algorithm>
+
 namespace sluice {
 namespace {
 
@@ -20,8 +22,13 @@ NodeId Grid::first_hop(NodeId from, NodeId to) const {
 
 std::vector<NodeId> Grid::neighbours(NodeId node) const {
   std::vector<NodeId> neighbours;
-  for (NodeId other = 0; other < nodes_; ++other) {
-    if (other != node && adjacent(node, other)) neighbours.push_back(other);
+  for (NodeId in_column = column(node); row(in_column) * width_ < nodes_; in_column += width_) {
+    const bool is_own_row = in_column == node;
+    const NodeId first = is_own_row ? node - column(node) : in_column;
+    const NodeId end = std::min(nodes_, first + (is_own_row ? width_ : 1));
+    for (NodeId other = first; other < end; ++other) {
+      if (other != node) neighbours.push_back(other);
+    }
   }
   return neighbours;
 }

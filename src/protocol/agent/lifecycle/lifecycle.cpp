@@ -20,7 +20,7 @@ Time first_check_in(const LifecycleConfig& config, Time now) {
 
 }  // namespace
 
-Lifecycle::Lifecycle(const LifecycleConfig& config, const Tree& tree, LinkSet& links,
+Lifecycle::Lifecycle(const LifecycleConfig& config, const Tree& tree, Wire& wire, LinkSet& links,
                      LocalRanks& ranks, Time now)
     : config_(config),
       tree_(tree),
@@ -28,6 +28,7 @@ Lifecycle::Lifecycle(const LifecycleConfig& config, const Tree& tree, LinkSet& l
       ranks_(ranks),
       roster_(config.job.shape, config.self),
       stages_(tree, config.self, links),
+      machine_list_(config.job.shape.nodes, tree, {links, config.self}, config.host_names, wire),
       check_ins_(config.job.shape.nodes, config.self, links, first_check_in(config, now)),
       started_at_(now),
       last_awake_(now),
@@ -70,6 +71,10 @@ void Lifecycle::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_
 
 void Lifecycle::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now) {
   if (kind == RecordKind::kTermination) return begin_termination(from);
+  if (kind == RecordKind::kMachineList) {
+    require_of_peer(stages_.current() == Stage::kStart, "list of machines after the start");
+    return machine_list_.on_record(from, body);
+  }
   if (kind == RecordKind::kOutage) {
     const Duration length(take_value<Duration::rep>(body));
     if (links_.note_outage(length, now)) spread_outage(length, from);
@@ -190,6 +195,7 @@ void Lifecycle::advance(bool recovery_is_idle, Time now) {
          (stages_.current() != Stage::kExit || recovery_is_idle)) {
     could_end_ = stages_.current() == Stage::kExit;
     if (could_end_ && is_end_held_) return;
+    if (stages_.current() == Stage::kStart) machine_list_.send_down(config_.whole_list);
     StageSummary own = roster_.summary();
     own.totals = machine_totals(ranks_, links_);
     if (const auto job = stages_.reach(own)) on_stage_passed(*job, now);

@@ -14,6 +14,7 @@
 #include <set>
 
 #include "protocol/agent/lifecycle/check_ins.h"
+#include "protocol/agent/lifecycle/machine_list.h"
 #include "protocol/agent/lifecycle/roster.h"
 
 namespace sluice {
@@ -22,17 +23,18 @@ namespace sluice {
 struct LifecycleConfig {
   const JobSettings& job;
   NodeId self;
-  const std::vector<std::string>& host_names;  // by machine, for messages; may be empty
-  const std::vector<RankId>& world_ranks;      // likewise, by RankId
-  Duration start_timeout;                      // for the links to come up
-  bool has_path_to_root;                       // see MachineConfig
-  bool is_late;                                // likewise
+  std::vector<std::string>& host_names;    // by machine, for messages; may be empty
+  const std::vector<RankId>& world_ranks;  // likewise, by RankId
+  Duration start_timeout;                  // for the links to come up
+  bool has_path_to_root;                   // see MachineConfig
+  bool is_late;                            // likewise
+  const std::vector<Listing>& whole_list;  // likewise
 };
 
 class Lifecycle {
  public:
-  Lifecycle(const LifecycleConfig& config, const Tree& tree, LinkSet& links, LocalRanks& ranks,
-            Time now);
+  Lifecycle(const LifecycleConfig& config, const Tree& tree, Wire& wire, LinkSet& links,
+            LocalRanks& ranks, Time now);
 
   // The job does not start until this link is up.
   void require_link(NodeId peer, LinkWatch watch);
@@ -100,6 +102,7 @@ class Lifecycle {
   LocalRanks& ranks_;
   Roster roster_;
   Stages stages_;
+  MachineList machine_list_;
   CheckIns check_ins_;
   std::set<NodeId> links_awaited_;
   std::set<NodeId> links_up_;

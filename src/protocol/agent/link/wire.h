@@ -13,6 +13,8 @@ namespace sluice {
 class Wire {
  public:
   virtual ~Wire() = default;
+  // Until this call, only the first contacts are dialled: see lifecycle/machine_list.h.
+  virtual void learn_address(NodeId /*peer*/, std::string_view /*address*/) {}
   // Answered later by LinkSet::on_connected, on_refused or on_closed, or never.
   virtual ConnectionId dial(NodeId peer) = 0;
   // Returns how much was taken. After a short write, LinkSet::on_writable follows.

@@ -1,0 +1,39 @@
+// Where a job's machines are, as a front or the join's machine 0 has collected it, and what each
+// machine is told of that; see protocol/agent/lifecycle/machine_list.h.
+#pragma once
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "agent/agent.h"
+#include "protocol/agent/first_contacts.h"
+
+namespace sluice::launch {
+
+struct AddressExcerpt {
+  std::string listings;  // packed; all of them for those that may write the report
+  std::int32_t nodes_on_host = 1;
+
+  // Fills in the names and addresses of a setup that has its `job`, `self` and `as_seen_here`.
+  void copy_into(AgentSetup& setup) const;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AddressExcerpt, listings, nodes_on_host)
+
+class AddressBook {
+ public:
+  explicit AddressBook(const JobSettings& job) : contacts_(job), deputy_(deputy_of(job)) {}
+
+  // In the order of the machines. Those with the same boot id share their cores.
+  void add(const std::string& host_name, const std::string& boot_id,
+           const os::SocketAddress& address);
+  AddressExcerpt excerpt_for(NodeId node) const;
+
+ private:
+  FirstContacts contacts_;
+  NodeId deputy_;
+  std::vector<Listing> listings_;
+  std::vector<std::string> boot_ids_;
+  std::map<std::string, std::int32_t> nodes_by_boot_;
+};
+
+}  // namespace sluice::launch
