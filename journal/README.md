@@ -66,6 +66,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | Launching | |
 |---|---|
 | [launcher-join](launcher-join.md) | how 1,000 machines find each other, and why that does not use TLS |
+| [machine-list](machine-list.md) | why each machine is told only of its neighbours, and the rest travels down the tree |
 | [launcher-output](launcher-output.md) | why a process of its own forwards the ranks' output |
 | [repeated-errors](repeated-errors.md) | showing an error once when every rank has it, and never not at all |
 | [launcher-other-mpi](launcher-other-mpi.md) | noticing a program that uses another MPI library |
