@@ -20,7 +20,7 @@ target_compile_definitions(bench_common PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICX
 target_link_libraries(bench_common PUBLIC ${mpi_library} fmt::fmt-header-only CLI11::CLI11
                                           nlohmann_json::nlohmann_json)
 
-foreach(program file_speed gpu_halo main_job micro receive_orders stopwatch survey window_speed)
+foreach(program file_speed gpu_halo growth main_job micro receive_orders stopwatch survey window_speed)
   file(GLOB sources CONFIGURE_DEPENDS ${program}/*.cpp)
   add_library(${program}_objects OBJECT ${sources})
   target_link_libraries(${program}_objects PUBLIC bench_common)
