@@ -133,6 +133,13 @@ void LaneExchange::watch(bool is_watching) {
   loop_.add(own_epoll_.get(), EPOLLIN, [this](std::uint32_t) { may_have_events_ = true; });
 }
 
+bool LaneExchange::has_rank_with_tasks() const {
+  for (std::int32_t index = 0; index < segment().rank_count(); ++index) {
+    if (segment().board(index).has_tasks.load()) return true;
+  }
+  return false;
+}
+
 void LaneExchange::call_for_help() {
   for (std::int32_t index = 0; index < segment().rank_count(); ++index) {
     segment().board(index).program_bell.ring();

@@ -42,6 +42,7 @@ class LaneExchange final : public shm::SharedLaneWire, public LaneSockets {
   void withdraw_for_pump(int slot) override;
   void on_deserted(int slot) override { segment().agent().quarantined.remove(slot); }
   void watch(bool is_watching) override;
+  bool has_rank_with_tasks() const override;
   void call_for_help() override;
 
   void announce_to(std::int32_t index);

@@ -21,6 +21,10 @@ constexpr Duration kCrowdingLasts = 2s;
 constexpr Duration kLongestSample = 4 * kLongWait;
 constexpr int kWaitsRemembered = 16;
 
+// A spin yields in the end, because other programs may be using the cores after all, and the
+// awaited process be queued behind this one.
+constexpr Duration kYieldsAfter = 25us;
+
 constexpr Duration kLostSlice = 1ms;
 // One slow yield may be a hiccup of the host, and costs little. If they keep coming, the thread
 // tries again ever more seldom.
@@ -70,7 +74,7 @@ bool Spin::goes_on(Time now) {
   const Duration limit = history_.spin_limit(now);
   has_given_up_ |= now - began_ > limit;
   if (has_given_up_) return false;
-  if (limit == WaitHistory::kLongSpin && now - began_ >= yields_after_) {
+  if (limit == WaitHistory::kLongSpin && now - began_ >= kYieldsAfter) {
     const Time before = os::now();  // the caller's reading may be from before its own work
     sched_yield();
     see(os::now());

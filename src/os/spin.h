@@ -40,10 +40,7 @@ class WaitHistory {
 // follows.
 class Spin {
  public:
-  // It always yields in the end, because other programs may be using the cores after all, and the
-  // awaited process be queued behind this one.
-  explicit Spin(WaitHistory& history, Duration yields_after = std::chrono::microseconds(25))
-      : history_(history), yields_after_(yields_after) {}
+  explicit Spin(WaitHistory& history) : history_(history) {}
   Spin(const Spin&) = delete;
   Spin& operator=(const Spin&) = delete;
   ~Spin();
@@ -58,7 +55,6 @@ class Spin {
   void see(Time now);
 
   WaitHistory& history_;
-  Duration yields_after_;
   Time began_ = kNever;
   Time last_seen_ = kNever;
   bool has_given_up_ = false;

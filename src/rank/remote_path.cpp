@@ -38,13 +38,23 @@ std::optional<Bytes> RemotePath::reserve_in_outbox(std::size_t payload_bytes) {
 }
 
 void RemotePath::commit(const PacketHeader& header) {
-  if (!reserved_in_outbox_) return lanes_.commit(header);
+  if (!reserved_in_outbox_) {
+    batches_.on_packet(attachment_.facts().job.shape.node_of(header.destination));
+    return lanes_.commit(header);
+  }
   const shm::PacketRing::Reservation room = *std::exchange(reserved_in_outbox_, std::nullopt);
   shm::PacketRing::commit(room, header);
   attachment_.show_writing_to(nullptr);
   lanes_.on_given_to_agent(header.destination);
   outbox_is_fresh_ = !room.is_filling;
   if (room.is_filling) attachment_.wake_agent();
+}
+
+void RemotePath::flush_unless_batched() {
+  const Time now = os::now();
+  if (batches_.may_hold(now) && lanes_.can_put_off_flush()) return batches_.on_leave(now);
+  lanes_.flush();
+  batches_.on_leave(os::now());
 }
 
 bool RemotePath::pump_once() {

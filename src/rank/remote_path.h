@@ -5,7 +5,9 @@
 // each round of sending, and must not wait or leave a call without that.
 #pragma once
 
+#include "os/clock.h"
 #include "rank/lane_access.h"
+#include "rank/send_batches.h"
 
 namespace sluice {
 
@@ -22,7 +24,15 @@ class RemotePath {
   void commit(const PacketHeader& header);
   void flush() {
     if (std::exchange(outbox_is_fresh_, false)) attachment_.wake_agent();
+    if (std::exchange(allows_batch_, false) && batches_.has_packets())
+      return flush_unless_batched();
+    batches_.end_row();
     lanes_.flush();
+  }
+  // For a call that has only started a request, just before it leaves; see SendBatches.
+  void allow_batch() { allows_batch_ = true; }
+  void on_enter() {
+    if (batches_.is_away()) batches_.on_return(os::now());
   }
 
   RankLanes& lanes() { return lanes_; }
@@ -38,11 +48,14 @@ class RemotePath {
 
  private:
   std::optional<Bytes> reserve_in_outbox(std::size_t payload_bytes);
+  void flush_unless_batched();
 
   const Attachment& attachment_;
   LaneAccess access_;
   RankLanes lanes_;
   std::optional<shm::PacketRing::Reservation> reserved_in_outbox_;
+  SendBatches batches_;
+  bool allows_batch_ = false;
   bool outbox_is_fresh_ = false;
   bool outbox_was_full_ = false;
 };

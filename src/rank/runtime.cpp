@@ -140,6 +140,8 @@ bool Runtime::Call::test(FunctionRef<bool()> done) { return runtime_.parts_->eng
 void Runtime::Call::catch_up(FunctionRef<bool()> has_enough) {
   runtime_.parts_->engine.catch_up(has_enough);
 }
+void Runtime::Call::allow_batch() { runtime_.parts_->engine.allow_batch(); }
+
 void Runtime::Call::start(Task& task) { runtime_.parts_->engine.start(task); }
 
 }  // namespace sluice

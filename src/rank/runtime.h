@@ -87,6 +87,9 @@ class Runtime {
 
     // The task must stay in place until it is done, or the job has failed.
     void start(Task& task);
+    // The last thing that a call does if it has only started a request, and so may be one of a row.
+    // Their packets can then leave together.
+    void allow_batch();
 
    private:
     Runtime& runtime_;

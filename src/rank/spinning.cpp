@@ -23,10 +23,10 @@ SpinEnd spin_until(os::Spin& spin, FunctionRef<bool()> has_news, FunctionRef<boo
   constexpr int kLooksPerClockReading = 8;
   while (true) {
     for (int look = 0; look < kLooksPerClockReading; ++look) {
+      if (help()) return SpinEnd::kHasHelped;
       if (has_news()) return SpinEnd::kNews;
       os::pause_in_spin();
     }
-    if (help()) return SpinEnd::kHasHelped;
     if (lends_core && agent_wants_core(attachment)) spin.give_up();
     if (!spin.goes_on(os::now())) return SpinEnd::kTimeToSleep;
   }
@@ -41,7 +41,7 @@ void spin_then_sleep(const Attachment& attachment, FunctionRef<bool()> has_news,
   const bool lends_core = attachment.facts().cores == shm::CoreSupply::kForRanks;
   binding.before_spin();
   for (SpinEnd end = SpinEnd::kHasHelped; end == SpinEnd::kHasHelped;) {
-    os::Spin spin = lends_core ? os::Spin(history, {}) : os::Spin(history);
+    os::Spin spin(history);
     end = spin_until(spin, has_news, help, lends_core, attachment);
     binding.after_spin();
     if (end == SpinEnd::kTimeToSleep) sleep();

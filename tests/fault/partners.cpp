@@ -73,6 +73,24 @@ void TakeTurnsSleeping() {
   }
 }
 
+// Rank 0 makes rows of sends until they leave in batches. After the last of each round it makes no
+// call until rank 1 has them all.
+void ComputeAfterARowOfSends() {
+  constexpr int kSends = 20;
+  constexpr int kRows = 500;
+  Stream rows(1);
+  for (int round = 0; round < 10; ++round) {
+    const std::string flag = "received" + std::to_string(round);
+    for (int row = 1; row <= kRows; ++row) {
+      for (int i = 0; i < kSends; ++i)
+        Rank() == 0 ? rows.StartSend(1, 8) : void(rows.Receive(0, 8));
+      if (row == kRows) Rank() == 0 ? ComputeUntil(flag) : Raise(flag);
+      rows.FinishSends();
+      SumSaysStop(row, false);
+    }
+  }
+}
+
 // No two ranks send to each other. Rank 0 collects from all but rank 1, which passes on its word
 // that the next step may begin.
 void FeedACollector() {
@@ -147,6 +165,7 @@ int main(int argc, char** argv) {
 
   if (scene == "sums" || scene == "mixed") RunUntilFinished(scene == "mixed");
   if (scene == "sleepers") TakeTurnsSleeping();
+  if (scene == "rows") ComputeAfterARowOfSends();
   if (scene == "descriptors") Rank() == 0 ? ReplaceDescriptors() : RunMixedSteps();
   if (scene == "deadlock")
     MPI_Recv(nullptr, 0, MPI_INT, MPI_ANY_SOURCE, 9, MPI_COMM_WORLD, MPI_STATUS_IGNORE);

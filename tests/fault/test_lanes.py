@@ -31,6 +31,11 @@ class OnLoopback(JobTest):
         self.assertGreater(report["lane_packets"], 1000)
         self.assertLess(report["lanes_closed"], 10)
 
+    def test_a_row_of_sends_arrives_while_its_sender_computes(self):
+        report = self.run_job("partners", "rows", ranks=2, nodes=2)
+        self.assertGreater(report["lane_packets"], 1000)
+        self.assertLess(report["lanes_closed"], 10)
+
     def packets_past_the_agents(self, scene, ranks):
         """With a rank on every core, so that no agent has one."""
         cores = os.sched_getaffinity(0)

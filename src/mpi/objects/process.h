@@ -48,6 +48,7 @@ class Call {
   }
 
   Endpoint& endpoint() { return call_.endpoint(); }
+  void allow_batch() { call_.allow_batch(); }
   void wait(FunctionRef<bool()> done) {
     if (!call_.wait(done)) fail_job();
   }

@@ -27,6 +27,7 @@ void create_request(const char* name, Communicator& communicator, Datatype& type
     request.release(call);
     throw;
   }
+  call.allow_batch();
   *handle = request.handle;
 }
 

@@ -30,8 +30,9 @@ struct LaneLimits {
   std::uint32_t messages_to_open = 16;
   // On a slower network the agents' work is lost in the round trip, and their batches gain more.
   Duration longest_round_trip = std::chrono::microseconds(500);
-  // How often the agent makes sure that ranks are still pumping.
-  Duration tick = std::chrono::milliseconds(1);
+  // How often the agent makes sure that ranks are still pumping; see StandIn.
+  Duration tick = std::chrono::milliseconds(5);
+  Duration hurried_tick = std::chrono::milliseconds(1);
   // A lane that has packets, and delivers none for this long, is closed.
   Duration stuck_after = std::chrono::milliseconds(60);
   // A lane that lasts this long was worth opening. One that is idle for as long makes way.

@@ -125,7 +125,7 @@ struct SharedLane {
 // All of these are hints.
 struct LaneBoard {
   // Only the agent writes these two. While it `ticks`, it leaves the sockets to the ranks and looks
-  // every millisecond. Otherwise it *stands in*: it sleeps until a socket or a rank wakes it.
+  // now and then. Otherwise it *stands in*: it sleeps until a socket or a rank wakes it.
   alignas(kApart) SharedSet open;
   Flag agent_ticks;
 

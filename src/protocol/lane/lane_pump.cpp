@@ -266,6 +266,7 @@ LanePump::Outcome LanePump::deliver(int slot, const PacketHeader& header, ConstB
   }
   if (!wire_.commit_to_inbox(header, payload)) return Outcome::kUnusable;
   ++packets_delivered_;
+  urgent_packets_delivered_ += header.urgency == Urgency::kUrgent;
   return note_delivery(slot, length, 0) ? Outcome::kDone : Outcome::kUnusable;
 }
 

@@ -38,6 +38,7 @@ class LanePump {
   void leave() { wire_.show({}); }
 
   std::uint64_t packets_delivered() const { return packets_delivered_; }
+  std::uint64_t urgent_packets_delivered() const { return urgent_packets_delivered_; }
 
  private:
   enum class Outcome : std::uint8_t { kDone, kBlocked, kUnusable };
@@ -68,6 +69,7 @@ class LanePump {
   SharedSet held_slots_{};
   int next_slot_ = 0;  // so that the lanes take turns
   std::uint64_t packets_delivered_ = 0;
+  std::uint64_t urgent_packets_delivered_ = 0;
 };
 
 }  // namespace sluice

@@ -38,6 +38,8 @@ class RankLanes {
   void flush() {
     if (std::exchange(has_committed_, false)) see_to_unsent();
   }
+  // If so, a rank may return to its program without that. The agent's next tick writes the records.
+  bool can_put_off_flush() const { return board_.agent_ticks.load(); }
 
   // Any thread may call these three at any time. A thread that spins calls attend() again and
   // again, and pump() if that returns true. It counts as a waiter if `will_stay`, until

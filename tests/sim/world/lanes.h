@@ -72,6 +72,7 @@ class HostLanes final : public ModelWire, public LaneSockets {
   void withdraw_for_pump(int /*slot*/) override {}
   void on_deserted(int /*slot*/) override {}
   void watch(bool is_watching) override { is_watching_ = is_watching; }
+  bool has_rank_with_tasks() const override { return false; }
   void call_for_help() override {}
 
   struct alignas(kApart) Block {

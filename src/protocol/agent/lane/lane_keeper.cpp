@@ -128,7 +128,7 @@ void LaneKeeper::advance(Time now) {
   stand_in_.advance(now_);
 
   const bool is_look = now_ >= next_look_;
-  if (is_look) next_look_ = now_ + memory_.limits().stuck_after / kLooksUntilStuck;
+  if (is_look) next_look_ = next_multiple(memory_.limits().stuck_after / kLooksUntilStuck, now_);
   deadline_ = kNever;
   needed_outboxes_.clear();
   for (Slot& slot : slots_) {

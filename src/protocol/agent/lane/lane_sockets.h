@@ -31,6 +31,8 @@ class LaneSockets {
 
   // Whether bytes that arrive on a lane wake the agent.
   virtual void watch(bool is_watching) = 0;
+  // Whether some rank has left a collective to its progress thread, which needs every packet.
+  virtual bool has_rank_with_tasks() const = 0;
   // Wakes the ranks that sleep in a call, so that they pump.
   virtual void call_for_help() = 0;
 };
