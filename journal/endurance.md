@@ -49,7 +49,8 @@ cuts a machine off in one or both directions, for 10 ms to 3 s; or it resets a m
 | Measure | Fails if | Why so |
 |---|---|---|
 | each process's own memory, at its least | it grew by over 4 MiB | Rings and spare buffers go on filling for minutes. Among a million steps this finds 4 bytes a step, and the soak finds less for each recovery. Unlike the soak it keeps malloc's usual settings, so fragmentation counts. |
-| each process's descriptors | the later least is above the earlier most | Lanes and connections come and go. |
+| each process's descriptors | their least is above the most of the second third's first quarter | Lanes and connections come and go. We first compared with the whole second third, but a steady leak ends that third where it begins the next. |
+| recoveries, packets on lanes, bytes on connections | one fell to a tenth | A path that backs off further after each fault would otherwise pass unused. |
 | the time of a step, in the quickest tenth of the samples | it grew by half | Faults and other work on the host disturb the other samples. |
 
 ## Results

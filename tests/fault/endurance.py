@@ -12,11 +12,10 @@ import secrets
 import statistics
 import subprocess
 import time
-import urllib.request
 from dataclasses import dataclass, field
 
 import processes
-from job_test import BUILD, KIB, MIB, JobTest, sluice_run
+from job_test import BUILD, KIB, MIB, SLUICE, JobTest, sluice_run
 from network import Network, address
 from recorded_job import JOIN_PORT, stop_for
 from soak import descriptors, own_memory
@@ -29,13 +28,14 @@ MACHINES = max(3, RANKS // 2)
 POOL, SEND_LIMIT = 512 * KIB, 1 * MIB
 WORKLOAD = ("--halo", 128 * KIB, "--burst", 128 // RANKS, "--collectors", 2, "--compute", 20_000,
             "--late-every", 100, "--late-ms", 10)
-METRICS = f"{address(0)}:9464"
+JOIN = f"{address(0)}:{JOIN_PORT}"
 LONGEST_STANDSTILL_S = 30
 
 # Stores of spare buffers and the pages of rings are bounded, but go on filling for a long time.
 ALLOWED_MEMORY_GROWTH = 4 * MIB
 BYTES_KEPT_FOR_A_STEP = 8  # the program's rank 0 keeps each step's time
 ALLOWED_SLOWING = 1.5
+ALLOWED_DISUSE = 10  # of recoveries, lanes and connections; their rates follow the host's load
 
 
 @dataclass
@@ -45,7 +45,7 @@ class Window:
     descriptors: dict = field(default_factory=dict)
     step_ms: list = field(default_factory=list)
     last_step: int = 0
-    recoveries: int = 0
+    work: dict = field(default_factory=dict)  # how much each mechanism was used
 
 
 def pooled(windows, measure, pid):
@@ -76,7 +76,7 @@ class Endurance(JobTest):
         self.log.touch()
         self.progress = self.enterContext(open(self.log))
         self.last_fault = "none"
-        environment = {**os.environ, "SLUICE_SECRET": secrets.token_hex(16)}
+        self.environment = {**os.environ, "SLUICE_SECRET": secrets.token_hex(16)}
         # It outlasts the last window, which a fault and the wait for a step may prolong.
         arguments = (*WORKLOAD, "--seed", SEED, "--progress", "--steps", 100_000_000,
                      "--seconds", 60 * MINUTES + 15)
@@ -85,10 +85,9 @@ class Endurance(JobTest):
                 subprocess.Popen(
                     [*self.network.on(machine),
                      *sluice_run(BUILD / "bench" / "main_job", *arguments, ranks=RANKS,
-                                 nodes=MACHINES, node_id=machine, join=f"{address(0)}:{JOIN_PORT}",
-                                 pool=POOL, send_limit=SEND_LIMIT, metrics=METRICS,
-                                 report="report.json")],
-                    cwd=self.scratch, env=environment, stdin=subprocess.DEVNULL, stdout=log,
+                                 nodes=MACHINES, node_id=machine, join=JOIN, pool=POOL,
+                                 send_limit=SEND_LIMIT, report="report.json")],
+                    cwd=self.scratch, env=self.environment, stdin=subprocess.DEVNULL, stdout=log,
                     stderr=log) for machine in range(MACHINES)]
         self.next_step()
         self.pids = [[processes.Pid(launcher.pid), *processes.descendants(launcher.pid)]
@@ -97,7 +96,7 @@ class Endurance(JobTest):
                       for machine, pids in enumerate(self.pids) for pid in pids}
         self.rank_0, = (pid for pid in self.names
                         if processes.environment(pid).get("SLUICE_RANK") == "0")
-        self.recoveries = 0
+        self.work_so_far = {}
 
     def tail(self):
         return self.log.read_text(errors="replace")[-4000:]
@@ -129,15 +128,14 @@ class Endurance(JobTest):
             self.network.cut([machine], seconds, inward=fault == "cut")
             time.sleep(seconds)
 
-    def count_recoveries(self):
-        """Since the last call."""
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with direct.open(f"http://{METRICS}/metrics", timeout=LONGEST_STANDSTILL_S) as page:
-            lines = page.read().decode().splitlines()
-        before = self.recoveries
-        self.recoveries, = (int(line.split()[1]) for line in lines
-                            if line.startswith("sluice_recoveries_total"))
-        return self.recoveries - before
+    def work_since_last_look(self):
+        status = json.loads(subprocess.run(
+            [SLUICE, "status", "--json", "--join", JOIN], env=self.environment, check=True,
+            stdout=subprocess.PIPE, timeout=LONGEST_STANDSTILL_S).stdout)
+        before, self.work_so_far = self.work_so_far, {
+            "recoveries": status["recoveries"], "packets on lanes": status["lane_packets"],
+            "MiB on connections": status["bulk_bytes"]["tcp"] // MIB}
+        return {name: count - before.get(name, 0) for name, count in self.work_so_far.items()}
 
     def watch_until(self, end):
         window, faults = Window(), 0
@@ -149,8 +147,8 @@ class Endurance(JobTest):
             for pid in self.names:
                 window.memory.setdefault(pid, []).append(own_memory(pid))
                 window.descriptors.setdefault(pid, []).append(descriptors(pid))
-        window.recoveries = self.count_recoveries()
-        print(f"step {window.last_step}: {faults} faults, {window.recoveries} recoveries, "
+        window.work = self.work_since_last_look()
+        print(f"step {window.last_step}: {faults} faults, {window.work}, "
               f"{min(window.step_ms):.2f} ms a step at best, "
               f"{sum(map(min, window.memory.values())) // KIB} KiB, "
               f"{sum(map(min, window.descriptors.values()))} descriptors", flush=True)
@@ -165,21 +163,23 @@ class Endurance(JobTest):
             "recoveries", "messages_delivered", "messages_rejected", "lane_packets", "lanes_closed",
             "bulk_bytes", "bulk_connections_lost", "reconnects", "machines_fenced")}, flush=True)
         self.assert_sound_report(report, RANKS, MACHINES, POOL, SEND_LIMIT)
-        self.assertGreater(report["lane_packets"], report["messages_delivered"] / 100)
-        self.assertGreater(report["bulk_bytes"]["tcp"], report["bulk_bytes"]["agent"])
 
     def assert_flat(self, earlier, later):
-        self.assertNotIn(0, [window.recoveries for window in earlier + later], "no overflow")
+        for name in self.work_so_far:
+            with self.subTest(name):
+                self.assertGreater(sum(window.work[name] for window in later),
+                                   sum(window.work[name] for window in earlier) / ALLOWED_DISUSE)
         kept_by_program = BYTES_KEPT_FOR_A_STEP * (later[-1].last_step - earlier[0].last_step)
         for pid, name in self.names.items():
-            with self.subTest(name):
+            with self.subTest(f"memory of {name}"):
                 growth = min(pooled(later, "memory", pid)) - min(pooled(earlier, "memory", pid))
                 print(f"{name}: memory grew by {growth // KIB} KiB", flush=True)
                 self.assertLessEqual(growth, ALLOWED_MEMORY_GROWTH +
                                      (kept_by_program if pid == self.rank_0 else 0))
-                # Lanes and connections come and go, but a leak lifts the least above the most.
+            # Lanes and connections come and go, but in time a leak lifts the least above the most.
+            with self.subTest(f"descriptors of {name}"):
                 self.assertLessEqual(min(pooled(later, "descriptors", pid)),
-                                     max(pooled(earlier, "descriptors", pid)))
+                                     max(pooled(earlier[:1], "descriptors", pid)))
         before, after = calm_step_ms(earlier), calm_step_ms(later)
         print(f"a calm step took {before:.2f} ms, and later {after:.2f} ms", flush=True)
         self.assertLessEqual(after, before * ALLOWED_SLOWING)
