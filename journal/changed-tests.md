@@ -556,3 +556,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | RV3 | `fault.large_messages.OnlyDelay.resets` failed once under ASan, with right answers but no connection counted as lost. The test is unchanged, and a sender now counts a connection that is lost under a push | The review added this row. **A fair fix.** The report missed a loss that it is documented to count, and a unit test now demands it. Nothing shows that this caused that failure, though: the test still needs a reset to meet a message by chance. Both ends may now count one loss, so three can satisfy `test_corruption`'s demand for five. |
 | LD5 | The `signals` scene of `tests/libfabric` demanded that `MPI_Init` leave every handler alone. The library now takes an unhandled SIGSEGV, to name the call with a bad buffer. The scene allows that only if the handler lies in our library and there was none before | **Sound, and as strict about libfabric.** The old test was outdated by the requirement that an unreadable buffer end the job with a line that names the rank and the call. A handler that libfabric or a provider leaves, on SIGSEGV too, lies outside our library and still fails the scene. Ours cannot hide it, since it replaces only the default action. The checks of the other signals and of the thread masks are unchanged. We read the code and did not run it. |
 | LD6 | `connections.cpp` closes and reopens every descriptor on purpose. TSan reported that as a race with the `epoll_wait` of the watcher, which now wakes every few milliseconds. That program alone suppresses reports whose access is that call. No assertion has changed | The test was wrong under TSan, and its assertions are as strict. By reading, the suppression covers every scene of that program, where it would also hide a close by the library that races with that call. |
+| MN1 | `make endurance` compared a step's time with the same job's earlier one, and failed on a host whose load had risen. The job now takes turns with a fresh one, under the same limit of 1.5 ([endurance.md](endurance.md#the-run)). Its check of descriptors became stricter, and it now also demands that lanes, connections and recoveries are still in use at the end | Not yet reviewed. |

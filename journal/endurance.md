@@ -43,7 +43,7 @@ and a new ring touches no page. Its price is that a mistake would reach users in
 ## The run
 
 `make endurance` runs `bench/main_job` on machines that are network namespaces, with a rank for each core, up to 16. Halos of 128 KiB are pushed,
-results travel on lanes, and the pool of 512 KiB overflows about ten times a second. Every two seconds or so it stops one process or a whole machine, or
+results travel on lanes, and the pool of 512 KiB overflows 5 to 10 times a second. Every two seconds or so it stops one process or a whole machine, or
 cuts a machine off in one or both directions, for 10 ms to 3 s; or it resets a machine's connections. It compares the last third of the run with the second:
 
 | Measure | Fails if | Why so |
@@ -51,12 +51,20 @@ cuts a machine off in one or both directions, for 10 ms to 3 s; or it resets a m
 | each process's own memory, at its least | it grew by over 4 MiB | Rings and spare buffers go on filling for minutes. Among a million steps this finds 4 bytes a step, and the soak finds less for each recovery. Unlike the soak it keeps malloc's usual settings, so fragmentation counts. |
 | each process's descriptors | their least is above the most of the second third's first quarter | Lanes and connections come and go. We first compared with the whole second third, but a steady leak ends that third where it begins the next. |
 | recoveries, packets on lanes, bytes on connections | one fell to a tenth | A path that backs off further after each fault would otherwise pass unused. |
-| the time of a step, in the quickest tenth of the samples | it grew by half | Faults and other work on the host disturb the other samples. |
+
+**The time of a step** was first compared in the same way, by the quickest tenth of the samples. That failed the first run of 9 minutes, with 3.44 ms and later
+6.57, while compilers raised the host's load to over 100. Such a measure cannot tell an old job from a busy host. So at the end the job now takes turns of two seconds
+with a fresh one, and fails if the median of its steps is over 1.5 times as long. The same binaries and seed then gave 0.92. Their best step
+in each twelfth ranged from 1.66 to 17 ms, and the quickest came in the eleventh.
+
+Each check has been seen to fail: with an agent that leaks 64 KiB in each recovery and a descriptor in every eighth, and with a job that computes for longer than the fresh one.
 
 ## Results
 
-On 4 cores of a busy host, as 4 ranks on 3 machines:
+These ran on 4 cores of a very busy host, as 4 ranks on 3 machines. No answer was wrong, and no process gained descriptors.
 
-| Minutes | Steps | Faults | Recoveries | Messages | Lanes closed | Largest growth | A calm step, ms |
-|---|---|---|---|---|---|---|---|
-| 3 | 44,733 | 81 | 1,620 | 7.2 million | 8,622 | 696 KiB | 2.22, and later 2.27 |
+| Minutes | Steps | Faults | Recoveries | Largest growth of memory | The time of a step |
+|---|---|---|---|---|---|
+| 3 | 44,733 | 81 | 1,512 | 696 KiB | 1.02 times its past |
+| 9 | 60,331 | 246 | 4,857 | 548 KiB | 1.91 times its past, **which failed** |
+| 9 | 49,634 | 241 | 4,568 | 772 KiB | 0.92 times a fresh job's |
