@@ -20,6 +20,11 @@ class Rule:
     build: Path  # gives bin/sluice and lib/; the programs are always those of --build
     sluice_options: str = ""
 
+    @property
+    def is_peer(self) -> bool:
+        """Then `build` holds the main job, built against another MPI library."""
+        return "--library system" in self.sluice_options
+
 
 @dataclass(frozen=True)
 class Case:
@@ -49,7 +54,7 @@ class Case:
 
     @property
     def is_mpich(self):
-        return self.kind.startswith("mpich")
+        return self.kind.startswith("mpich") or bool(self.rule and self.rule.is_peer)
 
     @property
     def is_against_mpich(self):
@@ -225,6 +230,9 @@ def recovery_series(options):
         flood = f"{Workloads(ranks, lateness).nearly_full_incast()} --collect-at-end"
         return Case(kind, machines, ranks, flood, steps, 0.3 + machines / 4000, steps * 0.8 * lateness)
 
+    small_halos = incast("halos", ranks, 50)
+    halos = replace(small_halos, job_options=f"{small_halos.job_options} --halo 1M", step_seconds=0.7)
+
     stopwatch = Case("stopwatch", machines, max(ranks, 3 * machines), f"--late-ms {300 * lateness:g}",
                      12, 0.7 + machines / 2000, 20 * lateness, program="stopwatch", patience=40)
     storm = Case("storm", machines, ranks, Workloads(ranks, lateness).storm(), 8, 1.1, 12 * lateness)
@@ -235,7 +243,7 @@ def recovery_series(options):
                     pause_seconds=options.pause_seconds)
     in_turns = [incast("incast", ranks, 70), storm, stopwatch]
     if options.cores > 1:
-        in_turns += [replace(incast("spare-core", ranks, 40), spares_a_core=True)]
+        in_turns += [replace(incast("spare-core", ranks, 40), spares_a_core=True), halos]
     once = [pause]
     if machines <= 128:
         once.append(incast("crowded", 32 * options.cores * machines, 40))
@@ -256,6 +264,7 @@ def speed_series(options):
     ranks = 8 * machines
     load = Workloads(ranks, options.lateness)
     compared = [
+        Case("main-light", machines, ranks, "--late-every 0 --warmup 20", 150, 0.03, 40, patience=30),
         Case("main", machines, ranks, f"{load.burst(4)} --warmup 2", 20, 0.6, 60, patience=60),
         Case("main-at-end", machines, ranks, f"{load.burst(4)} --warmup 2 --collect-at-end", 20, 0.6, 60,
              patience=60),

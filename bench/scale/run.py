@@ -43,7 +43,7 @@ class Run:
 
     def sluice_command(self):
         case, options = self.case, self.options
-        build = case.rule.build if case.rule else options.build
+        build = case.rule.build if case.rule and not case.rule.is_peer else options.build
         command = [build / "bin/sluice", "run", "-n", case.ranks, "--grace", 1]
         if options.local:
             command += ["--local-nodes", case.machines]
@@ -62,6 +62,8 @@ class Run:
         if case.spares_a_core:
             command += ["taskset", "--cpu-list", ",".join(map(str, sorted(os.sched_getaffinity(0))[:-1]))]
         program = options.mpich_job if case.is_mpich else options.build / "bench" / case.program
+        if case.rule and case.rule.is_peer:
+            program = case.rule.build / case.program
         return command + [program, *self.job_options().split(), "--progress"]
 
     def job_options(self):

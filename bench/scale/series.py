@@ -128,7 +128,7 @@ def print_plan(plan):
 
 def check_programs(plan, options):
     programs = [options.build / "bin/sluice", options.netfloor, options.mpich_job,
-                *(rule.build / "bin/sluice" for rule in options.rules),
+                *(rule.build / ("main_job" if rule.is_peer else "bin/sluice") for rule in options.rules),
                 *{options.build / "bench" / case.program for case, _ in plan}]
     for program in programs:
         if program and not os.access(program, os.X_OK):

@@ -15,7 +15,7 @@ def times(figures):
 def slow_one(recovery):
     words = [f"{recovery['total_ms']:.0f}"]
     if last := recovery.get("last_machine"):
-        words.append(f"last m{last['machine']} (stalled {last['stall_ms']:.0f})")
+        words.append(f"last m{last['machine']} (stalled {last['stall_ms']:.0f}, silent {last.get('silence_ms', 0):.0f})")
     if stall := recovery["stall"]:
         words.append(f"{stall['kind']} m{stall['machine']} {stall['ms']:.0f}")
     return " ".join(words)
@@ -78,7 +78,7 @@ def measured_parts(records):
 def case_line(record):
     parts = []
     if job := record.get("job"):
-        parts.append("{steps} steps, p50 {step_p50_ms:.1f} ms, intake {intake_burst_mb_s:.0f} MB/s, "
+        parts.append("{steps} steps, {seconds:.1f} s, p50 {step_p50_ms:.1f} ms, intake {intake_burst_mb_s:.0f} MB/s, "
                      "start {launch_to_init_s:.1f} s, digest {digest:.6}, collector's step "
                      "{compute_ms:.0f} + {halo_ms:.0f} + {results_ms:.0f} + {reduction_ms:.0f} ms"
                      .format(**job))
