@@ -248,6 +248,10 @@ def recovery_series(options):
     if machines <= 128:
         once.append(incast("crowded", 32 * options.cores * machines, 40))
 
+    if ranks >= 8 * FULL_RANKS:  # one result from each rank then fills the pool five times
+        flood = f"--collectors 1 --burst 1 {Workloads(ranks, lateness).late(2000)} --collect-at-end"
+        once.append(Case("wide", machines, ranks, flood, 5, 6, 45, patience=90))
+
     starts = [replace(startup(machines, ranks), kind="start", round=turn,
                       patience=options.first_join if turn == 1 else 60) for turn in range(1, 6)]
     compared = [replace(case, round=turn) for turn in range(1, options.turns + 1) for case in in_turns]
