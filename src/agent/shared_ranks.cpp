@@ -6,7 +6,6 @@
 #include <fstream>
 
 #include "os/clock.h"
-#include "os/futex.h"
 #include "shm/sign_of_life.h"
 
 namespace sluice {
@@ -50,8 +49,6 @@ bool SharedRanks::deliver(const PacketHeader& header, ConstBytes payload) {
 }
 
 bool SharedRanks::wake_receivers() {
-  // The ranks hear of a stop only now, when the other machines have been told.
-  if (std::exchange(owes_news_of_stop_, false)) os::futex_wake_all(segment_.agent().recovery_phase);
   if (receivers_.empty()) return false;
   for (const std::int32_t index : receivers_) {
     const shm::PacketRing::Wakeup owed = std::exchange(owed_wakeups_[index], {});
@@ -63,10 +60,6 @@ bool SharedRanks::wake_receivers() {
 
 void SharedRanks::set_stopped(bool stopped) {
   if (segment_.agent().is_stopped() != stopped) ++segment_.agent().recovery_phase;
-  if (segment_.facts().job.pauses_ranks) {
-    owes_news_of_stop_ = stopped;
-    if (!stopped) os::futex_wake_all(segment_.agent().recovery_phase);
-  }
   for (std::int32_t index = 0; !stopped && index < segment_.rank_count(); ++index) {
     shm::RankBoard& board = segment_.board(index);
     if (board.awaits_resume.exchange(false)) board.demand_attention();

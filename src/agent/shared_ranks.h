@@ -93,7 +93,6 @@ class SharedRanks final : public LocalRanks {
   std::vector<RankId> closed_ranks_;
   std::vector<shm::PacketRing::Wakeup> owed_wakeups_;
   std::vector<std::int32_t> receivers_;
-  bool owes_news_of_stop_ = false;
 };
 
 }  // namespace sluice

@@ -16,7 +16,6 @@
 #include "rank/library_thread.h"
 #include "rank/lost_filter.h"
 #include "rank/progress_thread.h"
-#include "rank/thread_pause.h"
 #include "rank/watchdog.h"
 
 namespace sluice {
@@ -51,7 +50,6 @@ struct Runtime::Parts {
   Engine engine{attachment};
   std::optional<Watchdog> watchdog{std::in_place, attachment, engine};
   std::optional<ProgressThread> progress_thread{std::in_place, attachment, engine};
-  std::optional<ThreadPause> thread_pause{std::in_place, attachment, engine.mutex()};
 };
 
 Runtime::Runtime() : parts_(std::make_unique<Parts>()) {
@@ -75,7 +73,6 @@ bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
 std::string Runtime::failure() const { return parts_->attachment.segment().failure_cause(); }
 
 void Runtime::expect_other_threads() {
-  ThreadPause::expect_other_threads();
   // Another thread may hold the dynamic loader's lock while it waits for this one.
   if (shape().nodes > 1) link::guard_against_the_programs_openssl(/*must_load_nothing_later=*/true);
 }
@@ -108,7 +105,6 @@ bool Runtime::finalize() {
     parts_->watchdog->take_leave();
     if (has_failed()) return false;
   }
-  parts_->thread_pause.reset();
   parts_->progress_thread.reset();
   parts_->watchdog.reset();
   parts_->engine.close_connections();

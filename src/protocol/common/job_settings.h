@@ -65,9 +65,6 @@ struct JobSettings {
   // never. Raise it for debugging. See journal/silence-limit.md.
   SilenceLimit silence_limit{};
   bool lanes = true;  // ranks may move their machine's packets; see lane/lane_memory.h
-  // Computing threads rest while their machine is stopped. It is off until real machines have shown
-  // a gain; see journal/pausing-ranks.md.
-  bool pauses_ranks = false;
   BulkTransport bulk{};
 
   bool operator==(const JobSettings&) const = default;

@@ -153,9 +153,7 @@ void Recovery::advance(Time now) {
     if (!is_stopped()) break;
     if (resumes_.empty()) gather_and_decide(now);
     if (resumes_.empty()) break;
-    if (resumes_at_ == kNever) pass_on_resume(now);
-    if (now < resumes_at_) break;
-    resume();
+    resume(now);
     now = now_;
   }
   timing_.advance(job_.shape.nodes == 1 ? epochs_ended_ : other_root_epochs_ended_, now);
@@ -239,8 +237,9 @@ void Recovery::gather_and_decide(Time now) {
   }
 }
 
-void Recovery::pass_on_resume(Time now) {
-  fence_ = resumes_.front();
+void Recovery::resume(Time now) {
+  fence_ = std::move(resumes_.front());
+  resumes_.pop_front();
   if (self_ == 0) log_.add_fence(epoch_, fence_);
   RecordBytes tail;
   fence_.put(tail);
@@ -249,12 +248,7 @@ void Recovery::pass_on_resume(Time now) {
   }
   // The ranks that are about to wake would compete with the agent for the core.
   if (!followers_.empty()) traffic_.write_links(now);
-  resumes_at_ = job_.pauses_ranks && !followers_.empty() ? now + limits_.head_start : now;
-}
 
-void Recovery::resume() {
-  resumes_.pop_front();
-  resumes_at_ = kNever;
   observe(traffic_.read_clock());
   const bool has_just_woken = freeze_watch_.freeze_just_ended() > Duration{};
   ++epochs_ended_;
@@ -262,7 +256,7 @@ void Recovery::resume() {
   freeze_watch_.set_stopped(false);
   traffic_.on_resume();
   serve_overflows();
-  const Time now = observe(traffic_.read_clock());
+  now = observe(traffic_.read_clock());
 
   const bool has_overflowed = events_.first_rank >= 0;
   const bool is_excused = has_just_woken && !has_overflowed;
@@ -300,7 +294,7 @@ Time Recovery::deadline() const {
   if (!is_stopped()) return deadline;
   for (const Time moment :
        {stopped_at_ + limits_.drain_timeout, fan_ins_[0].deadline(), fan_ins_[1].deadline(),
-        resumes_at_, as_root() ? stopped_at_ + limits_.fence_timeout : kNever}) {
+        as_root() ? stopped_at_ + limits_.fence_timeout : kNever}) {
     if (moment > now_) deadline = std::min(deadline, moment);
   }
   return deadline;

@@ -99,8 +99,7 @@ class Recovery {
   std::vector<LinkName> undrained_links() const;
   Evidence own_evidence(Time now);
   void gather_and_decide(Time now);
-  void pass_on_resume(Time now);
-  void resume();
+  void resume(Time now);
   void serve_overflows();
   const FanIn* as_root() const;
 
@@ -128,9 +127,8 @@ class Recovery {
   Latecomers latecomers_{0};  // only a root has any
 
   Time stopped_at_{};
-  Time resumes_at_ = kNever;  // once it has passed the resume on
-  Time answered_at_{};        // since when another machine is known to have stopped too, or kNever
-  Duration own_stall_{};      // the latest that its timer has been since the stop
+  Time answered_at_{};    // since when another machine is known to have stopped too, or kNever
+  Duration own_stall_{};  // the latest that its timer has been since the stop
   RecoveryEvents events_;
   Fence fence_;
 };

@@ -18,9 +18,6 @@ struct RecoveryLimits {
   Duration update_interval = std::chrono::milliseconds(2);
   // From its stop until a root may fence.
   Duration fence_timeout = std::chrono::milliseconds(25);
-  // If ranks are paused, a machine that passes a resume on waits this long before it resumes
-  // itself. Its threads would otherwise take the cores while those records are still leaving.
-  Duration head_start = std::chrono::milliseconds(4);
   // Machines and links together, as a share of the job's machines. One is always allowed.
   std::int32_t fenced_percent = 2;
 
