@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kPatience = std::chrono::microseconds(50);
 constexpr std::size_t kWorthASystemCall = 16 * kKiB;
 // More than this at a time leaves the caches, and the extra copy then costs more than it saves.
-constexpr std::size_t kMostFromABusySender = 2 * kMiB;
+constexpr std::size_t kMostFromABusySender = 1536 * kKiB;
 
 }  // namespace
 

@@ -7,6 +7,8 @@
 #pragma once
 
 #include "protocol/rank/base/port.h"
+#include "rank/huge_pages.h"
+#include "rank/inbox_copier.h"
 #include "rank/local_rendezvous.h"
 #include "rank/remote_path.h"
 
@@ -18,15 +20,18 @@ class SharedPort final : public Port {
       : attachment_(attachment),
         segment_(attachment.segment()),
         rendezvous_(attachment),
+        copier_(segment_.rank_count()),
         remote_(attachment) {}
 
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
   void commit(const PacketHeader& header) override;
+  void fill(RankId destination, ConstBytes data, Bytes payload) override;
   bool is_local(RankId rank) const override { return local_index(rank).has_value(); }
   bool is_closed(RankId destination) const override;
   void set_closed(bool closed) override;
   void raise_alert(Time rejected_at) override;
   bool read_memory(RankId owner, std::uint64_t address, Bytes out) override;
+  void on_buffer_fetched(RankId receiver, ConstBytes buffer) override;
   Time now() const override;
 
   RemotePath& remote() { return remote_; }
@@ -46,6 +51,8 @@ class SharedPort final : public Port {
   const Attachment& attachment_;
   const shm::Segment& segment_;
   LocalRendezvous rendezvous_;
+  InboxCopier copier_;
+  HugePages huge_pages_;
   RemotePath remote_;
   shm::PacketRing::Reservation reserved_;
   shm::PacketRing::TinyPayload tiny_payload_{};

@@ -1,6 +1,7 @@
 // What an endpoint needs of the world around it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/types.h"
@@ -25,6 +26,10 @@ class Port {
   // full or the job is stopped; the endpoint is then pumped again when that has changed.
   virtual std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) = 0;
   virtual void commit(const PacketHeader& header) = 0;
+  // Between those two, fills a long payload. A real port may know a faster way than a plain copy.
+  virtual void fill(RankId /*destination*/, ConstBytes data, Bytes payload) {
+    std::ranges::copy(data, payload.begin());
+  }
 
   virtual bool is_local(RankId rank) const = 0;  // on this machine
   // Whether a rank on this machine is closed. False for others: their packets are trimmed later.
@@ -37,6 +42,8 @@ class Port {
 
   // Copies straight from another rank's memory. False if it is out of reach, or better pulled.
   virtual bool read_memory(RankId owner, std::uint64_t address, Bytes out) = 0;
+  // A hint that a receiver has fetched this buffer of the program's with no help from this rank.
+  virtual void on_buffer_fetched(RankId /*receiver*/, ConstBytes /*buffer*/) {}
 
   virtual Time now() const = 0;
 };

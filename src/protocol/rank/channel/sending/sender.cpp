@@ -156,7 +156,7 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
       return channels_.send(channel, header);
     }
     return channels_.send(channel, header, message.bytes,
-                          [&](Bytes payload) { kept_.read(message, 0, payload); });
+                          [&](Bytes payload) { fill(channel, message, 0, payload); });
   }
   header.flags |= kRendezvous;
   header.id = kept_.give_id(channel, message);
@@ -164,6 +164,16 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
   const std::uint64_t key = message.request ? message.request->bulk_key : key_of_copy;
   return channels_.send(channel, header, sizeof key,
                         [&](Bytes payload) { std::memcpy(payload.data(), &key, sizeof key); });
+}
+
+inline void Sender::fill(const Channel& channel, const OutgoingMessage& message,
+                         std::uint64_t offset, Bytes payload) {
+  constexpr std::size_t kLongPayloadBytes = 16 * kKiB;
+  if (payload.size() < kLongPayloadBytes || !message.is_read_from_program() ||
+      message.request->data.layout) {
+    return kept_.read(message, offset, payload);
+  }
+  port_.fill(channel.peer, {message.request->data.base + offset, payload.size()}, payload);
 }
 
 void Sender::on_ack(Channel& channel, std::uint32_t next_expected) {
@@ -192,7 +202,11 @@ void Sender::on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t 
   require_of_peer(message && message->place == Place::kAwaitingClearToSend && message->accepted &&
                       end <= message->bytes,
                   "clear-to-send for a message that is not awaiting one");
-  if (end == 0) return kept_.finish(channel, *message);
+  if (end == 0) {
+    if (const SendRequest* send = message->request; send && send->exposed_on && !send->data.layout)
+      port_.on_buffer_fetched(channel.peer, {send->data.base, send->data.bytes});
+    return kept_.finish(channel, *message);
+  }
   require_of_peer(offset == 0 || (offset < end && message->rendezvous && message->request),
                   "clear-to-send with an impossible offset");
   if (SendRequest* send = message->request) {
@@ -247,8 +261,8 @@ bool Sender::stream_chunks(Channel& channel) {
     if (offset + bytes == end && is_for_window_server(message->context, message->tag)) {
       header.urgency = Urgency::kUrgent;
     }
-    const auto fill = [&](Bytes payload) { kept_.read(*message, offset, payload); };
-    if (!channels_.send(channel, header, bytes, fill)) return false;
+    const auto fill_chunk = [&](Bytes payload) { fill(channel, *message, offset, payload); };
+    if (!channels_.send(channel, header, bytes, fill_chunk)) return false;
     offset += bytes;
     if (offset < end) continue;
     channel.out.rendezvous.streamed_of_copy_ = 0;

@@ -68,6 +68,8 @@ class Sender {
   bool keeps_program_waiting(const Outbound& out) const;
   bool send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
                     bool with_data);
+  void fill(const Channel& channel, const OutgoingMessage& message, std::uint64_t offset,
+            Bytes payload);
 
   void on_accepted(Channel& channel, OutgoingMessage& message);
   void on_cancel_too_late(OutgoingMessage& message, bool is_claimed);
