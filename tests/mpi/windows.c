@@ -103,6 +103,48 @@ static void writers_that_wait_do_not_deadlock_two_readers(void) {
   CHECK(MPI_Win_free(&window) == MPI_SUCCESS);
 }
 
+/* Ranks 0 and 1 hold another lock throughout, and hand the contended one to each other. Each lets
+   go only when the other has it, or has waited for it for 0.2 s. */
+static void readers_that_overlap_do_not_starve_a_writer(void) {
+  enum { STARVED = 2 };
+  int flag = 0, news = 0, one = 1;
+  if (size < 3) return;
+  MPI_Win other = window_over(NULL, 0), window = window_over(&flag, sizeof flag);
+  if (rank < 2) MPI_Win_lock(MPI_LOCK_SHARED, rank, 0, other);
+  if (rank == 0) MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
+  MPI_Barrier(WORLD);
+  const double began = MPI_Wtime();
+  int holder = 0;
+  for (; rank < 2 && news == 0; holder = 1 - holder) {
+    if (rank == holder) {
+      MPI_Request taken;
+      int is_taken = 0;
+      MPI_Irecv(&news, 1, MPI_INT, 1 - rank, 0, WORLD, &taken);
+      for (const double end = MPI_Wtime() + 0.2; !is_taken && MPI_Wtime() < end;) {
+        MPI_Test(&taken, &is_taken, MPI_STATUS_IGNORE);
+      }
+      MPI_Win_unlock(0, window);
+      MPI_Wait(&taken, MPI_STATUS_IGNORE);
+    } else {
+      MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, window);
+      MPI_Get(&news, 1, MPI_INT, 0, 0, 1, MPI_INT, window);
+      MPI_Win_flush(0, window);
+      if (news == 0 && MPI_Wtime() > began + 30) news = STARVED;
+      MPI_Send(&news, 1, MPI_INT, 1 - rank, 0, WORLD);
+    }
+  }
+  if (rank == holder) MPI_Win_unlock(0, window);
+  if (rank < 2) MPI_Win_unlock(rank, other);
+  if (rank == 2) {
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, window);
+    MPI_Put(&one, 1, MPI_INT, 0, 0, 1, MPI_INT, window);
+    MPI_Win_unlock(0, window);
+  }
+  CHECK(news != STARVED);
+  MPI_Win_free(&window);
+  MPI_Win_free(&other);
+}
+
 static void pairs_with_holes_are_combined_whole(void) {
   enum { PAIRS = 30000 };
   static struct {
@@ -271,6 +313,7 @@ int main(void) {
     RUN(a_target_that_computes_is_served);
     RUN(a_long_put_shows_nothing_but_old_and_new_values);
     RUN(writers_that_wait_do_not_deadlock_two_readers);
+    RUN(readers_that_overlap_do_not_starve_a_writer);
     RUN(an_access_outside_a_window_changes_nothing);
     RUN(an_access_beyond_attached_memory_changes_nothing);
     RUN(calls_out_of_turn_are_errors);

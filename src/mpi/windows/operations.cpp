@@ -23,42 +23,57 @@ void check_room(std::uint64_t bytes, std::uint64_t room) {
 }
 
 // An access that is cut into several commands is atomic for each value, if no cut splits one.
-[[gnu::always_inline]] inline WindowAccess atomic(WindowAccess access) {
+// These two change it in place, since copying it took longer than all else in a small accumulate.
+[[gnu::always_inline]] inline void make_atomic(WindowAccess& access) {
   const MPI_Datatype element = access.target.type.element();
   if (element != MPI_DATATYPE_NULL)
     access.action.grain = std::max<std::uint16_t>(1, Datatype::from(element).size());
   access.is_atomic = true;
-  return access;
 }
 
-[[gnu::always_inline]] inline WindowAccess accumulate(const OwnSide& own, const TargetSide& target,
-                                                      MPI_Op op) {
-  WindowAccess access = atomic(put(own, target));
+// Of a put.
+[[gnu::always_inline]] inline void make_accumulate(WindowAccess& access, MPI_Op op) {
+  make_atomic(access);
   if (op == MPI_NO_OP) access.bytes = 0;
-  if (op == MPI_REPLACE || access.bytes == 0 || target.bytes == 0) return access;
-  const MPI_Datatype element = target.type.element();
+  if (op == MPI_REPLACE || access.bytes == 0 || access.target.bytes == 0) return;
+  const MPI_Datatype element = access.target.type.element();
   if (element == MPI_DATATYPE_NULL)
     fail(MPI_ERR_TYPE, "the datatype is made of several predefined types");
   access.kernel = find_kernel(op, element);
   if (!access.kernel) fail(MPI_ERR_OP, "the operation is not a predefined one for this datatype");
-  if (own.type->element() != element && find_kernel(op, own.type->element()) != access.kernel) {
+  const MPI_Datatype own_element = access.operand.type->element();
+  if (own_element != element && find_kernel(op, own_element) != access.kernel) {
     fail(MPI_ERR_TYPE, "the two datatypes are not made of the same predefined type");
   }
-  access.action = {Change::kCombine, false, access.action.grain, op, element};
-  return access;
+  access.action.change = Change::kCombine;
+  access.action.op = op;
+  access.action.element = element;
+}
+
+[[gnu::always_inline]] inline void accumulate(const char* name, MemoryWindow& window,
+                                              const OwnSide& own, const TargetSide& target,
+                                              MPI_Op op, MPI_Request* request) {
+  WindowAccess access = put(own, target);
+  make_accumulate(access, op);
+  carry_out(name, window, access, request);
 }
 
 [[gnu::always_inline]] inline void get_accumulate(const char* name, MemoryWindow& window,
                                                   const OwnSide& own, const OwnSide& result,
                                                   const TargetSide& target, MPI_Op op,
                                                   MPI_Request* request) {
-  const WindowAccess fetch = atomic(get(result, target));
-  if (own.buffer.bytes == 0) return carry_out(name, window, fetch, request);
-  WindowAccess access = accumulate(own, target, op);
-  if (access.bytes < fetch.bytes)
-    fail(MPI_ERR_COUNT, "the origin has {} bytes for {} at the target", access.bytes, fetch.bytes);
-  access.action.fetches = true;
-  access.result = result;
+  WindowAccess access = get(result, target);
+  if (own.buffer.bytes == 0) {
+    make_atomic(access);
+    return carry_out(name, window, access, request);
+  }
+  if (target.rank != MPI_PROC_NULL) check_room(own.buffer.bytes, target.bytes);
+  access.action.change = Change::kReplace;
+  access.bytes = own.buffer.bytes;
+  access.operand = own;
+  make_accumulate(access, op);
+  if (access.bytes < target.bytes)
+    fail(MPI_ERR_COUNT, "the origin has {} bytes for {} at the target", access.bytes, target.bytes);
   carry_out(name, window, access, request);
 }
 
@@ -122,10 +137,8 @@ SLUICE_MPI_AND_C(Accumulate,
                   Count target_count, MPI_Datatype target_type, MPI_Op op, MPI_Win win),
                  {
                    return enter_window(__func__, win, [&](const char* name, MemoryWindow& window) {
-                     carry_out(name, window,
-                               accumulate({origin, count, type},
-                                          {rank, at, target_count, target_type}, op),
-                               nullptr);
+                     accumulate(name, window, {origin, count, type},
+                                {rank, at, target_count, target_type}, op, nullptr);
                    });
                  })
 
@@ -135,10 +148,9 @@ SLUICE_MPI_AND_C(Raccumulate,
                   MPI_Request* request),
                  {
                    return enter_window(__func__, win, [&](const char* name, MemoryWindow& window) {
-                     carry_out(name, window,
-                               accumulate({origin, count, type},
-                                          {rank, at, target_count, target_type}, op),
-                               &required(request, "request"));
+                     accumulate(name, window, {origin, count, type},
+                                {rank, at, target_count, target_type}, op,
+                                &required(request, "request"));
                    });
                  })
 
@@ -181,7 +193,8 @@ SLUICE_MPI(Compare_and_swap)
 (const void* origin, const void* expected, void* result, MPI_Datatype type, int rank, MPI_Aint at,
  MPI_Win win) {
   return enter_window(__func__, win, [&](const char* name, MemoryWindow& window) {
-    WindowAccess access = atomic(get({result, 1, type}, {rank, at, 1, type}));
+    WindowAccess access = get({result, 1, type}, {rank, at, 1, type});
+    make_atomic(access);
     const Datatype& value = access.target.type;
     if (value.shape().basic_values != 1 || !value.is_contiguous() ||
         !is_integer_or_logical(value.element())) {

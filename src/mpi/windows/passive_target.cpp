@@ -1,5 +1,9 @@
 // Synchronization in which the target takes no part: locks and flushes.
+#include <optional>
+#include <thread>
+
 #include "mpi/windows/memory_window.h"
+#include "os/clock.h"
 
 namespace sluice::mpi {
 namespace {
@@ -10,21 +14,48 @@ using Milestone = onesided::Origin::Milestone;
 
 constinit std::atomic<int> locks_held = 0;  // or asked for, in all of this rank's windows
 
+// No event ends such a wait, so it polls, and ever more seldom.
+bool is_granted_within(const char* name, const ReceiveRequest& grant, Duration patience) {
+  constexpr Duration kShortestNap = std::chrono::microseconds(20);
+  constexpr Duration kLongestNap = std::chrono::milliseconds(10);
+  for (const Time began = os::now(); !Call(name).test([&] { return grant.done; });) {
+    const Duration waited = os::now() - began;
+    if (waited >= patience) return false;
+    if (waited / 8 >= kShortestNap) std::this_thread::sleep_for(std::min(waited / 8, kLongestNap));
+  }
+  return true;
+}
+
+// A reader that holds another lock cannot simply queue: if two such readers each queued behind a
+// writer that waits for the other, a correct program would hang. If it always went ahead, readers
+// that overlap would starve the writer. So it goes ahead after a wait, which doubles each time that
+// it does so in a row. The waits soon outlast the other readers' epochs, and let the writer in.
 void acquire(const char* name, MemoryWindow& window, int rank, LockKind kind) {
+  constexpr Duration kFirstPatience = std::chrono::microseconds(200);
   const bool is_shared = kind == LockKind::kShared;
-  if (locks_held++ > 0 && is_shared) kind = LockKind::kSharedAhead;
+  const bool may_jump = locks_held++ > 0 && is_shared;
   const Permit held = is_shared ? Permit::kSharedLock : Permit::kExclusiveLock;
   std::atomic<Permit>& permit = window.epochs.permits[rank];
+  const std::uint8_t jumps = std::exchange(window.epochs.jumps_in_a_row[rank], 0);
   PartControl* const control = window.parts[rank].control;
   if (control && control->lock.try_lock(kind)) return permit.store(held, std::memory_order_release);
 
-  Call call(name);
+  std::optional<Call> call(name);
   const RankId target = window.world_rank(rank);
-  call.endpoint().note_awaited(target);
-  if (ask(call, window.account, {target, Verb::kLock, kind}) == onesided::Verdict::kQueued) {
+  call->endpoint().note_awaited(target);
+  if (ask(*call, window.account, {target, Verb::kLock, kind}) == onesided::Verdict::kQueued) {
     ReceiveRequest grant{{target, window.account.window, onesided::kGrantTag}};
-    call.endpoint().start(grant);
-    call.wait([&] { return grant.done; });
+    call->endpoint().start(grant);
+    if (may_jump) {
+      call.reset();
+      const bool is_granted = is_granted_within(name, grant, kFirstPatience * (1LL << jumps));
+      call.emplace(name);
+      if (!is_granted) {
+        window.epochs.jumps_in_a_row[rank] = jumps + 1;
+        ask(*call, window.account, {target, Verb::kJumpQueue});
+      }
+    }
+    call->wait([&] { return grant.done; });
   }
   permit = held;  // within the call, whose end wakes the threads that wait for this
 }

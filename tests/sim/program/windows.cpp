@@ -121,6 +121,10 @@ Routine Windows::lock(RankId target, LockKind kind) {
   if (completion.verdict != onesided::Verdict::kQueued) co_return;
   ReceiveRequest grant{{target, kWindow, onesided::kGrantTag}};
   rank_.endpoint().start(grant);
+  if (kind == LockKind::kShared && random_.percent(50)) {
+    const onesided::Operation jump{target, Verb::kJumpQueue};
+    co_await issue(jump);
+  }
   co_await rank_.wait([&] { return grant.done; });
 }
 
@@ -178,9 +182,7 @@ Windows::Call& Windows::choose_call(std::list<Call>& calls, std::size_t member, 
 Routine Windows::run_epoch() {
   const std::size_t member = random_.percent(40) ? 0 : random_.below(members_.size());
   const RankId target = members_[member];
-  const LockKind kind = random_.percent(50)
-                            ? LockKind::kExclusive
-                            : random_.one_of({LockKind::kShared, LockKind::kSharedAhead});
+  const LockKind kind = random_.percent(50) ? LockKind::kExclusive : LockKind::kShared;
   SIM_TRACE(world_.timeline, "rank {} locks the window of rank {}", members_[own_], target);
   co_await lock(target, kind);
   if (kind == LockKind::kExclusive) co_await raise_counter(member);

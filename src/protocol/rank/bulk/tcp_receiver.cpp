@@ -250,7 +250,9 @@ void TcpReceiver::on_payload(Source& source, Time now) {
 void TcpReceiver::finish(ReceiveRequest& receive, bool sender_waits, Time now) {
   if (Source* source = source_of(receive.matched.source)) {
     source->receipts.add(receive.id, sender_waits, now);
-    receive.sender_was_told = true;
+    // A window's server that waits for its send serves one batch less meanwhile, and its program
+    // may never call. So its release must not wait, in case the receipt is lost.
+    receive.sender_was_told = !sender_waits || !is_from_window_server(receive.matched);
   }
   owner_.on_fetch_ended(receive);
 }

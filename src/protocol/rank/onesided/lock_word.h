@@ -6,13 +6,7 @@
 
 namespace sluice::onesided {
 
-enum class LockKind : std::uint8_t {
-  kShared,
-  kExclusive,
-  // Shared, for a rank that holds another lock. It passes those who wait: if two such readers each
-  // queued behind a writer that waits for the other, a correct program would hang.
-  kSharedAhead,
-};
+enum class LockKind : std::uint8_t { kShared, kExclusive };
 
 // It may lie in shared memory, so that the ranks of a machine take a free lock with no message.
 // Nobody spins on it: whoever finds it taken joins the queue at the target's server. While there is
@@ -21,9 +15,7 @@ enum class LockKind : std::uint8_t {
 // All zeroes is free.
 class LockWord {
  public:
-  bool try_lock(LockKind kind) {
-    return take_unless(kind, obstacles_to(kind) | (kind == LockKind::kSharedAhead ? 0 : kHasQueue));
-  }
+  bool try_lock(LockKind kind) { return take_unless(kind, obstacles_to(kind) | kHasQueue); }
   // True if the server must now be told to pass the lock on.
   [[nodiscard]] bool unlock(LockKind kind) {
     return (word_.fetch_sub(share_of(kind)) - share_of(kind)) == kHasQueue;

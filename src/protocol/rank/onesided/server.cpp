@@ -96,6 +96,9 @@ Verdict Server::obey(Desk& desk, Exposure& window, Cursor& batch, Cursor& reply)
       return transfer(desk, window, command, batch);
     case Verb::kLock:
       return lock(desk, window, command.lock);
+    case Verb::kJumpQueue:
+      jump_queue(window, desk.origin());
+      return Verdict::kDone;
     case Verb::kUnlock:
       if (window.lock.unlock(command.lock)) pass_on_lock(window);
       return Verdict::kDone;
@@ -144,12 +147,20 @@ Verdict Server::transfer(Desk& desk, Exposure& window, const Command& command, C
 
 Verdict Server::lock(const Desk& desk, Exposure& window, LockKind kind) {
   if (window.lock.try_lock(kind)) return Verdict::kDone;
-  window.queue.insert(
-      kind == LockKind::kSharedAhead ? window.queue.begin() : window.queue.end(),
+  window.queue.push_back(
       {kind, {desk.origin(), desk.header.window, kGrantTag, {}, SendMode::kBlocking, listener_}});
   window.lock.show_queue(true);
   pass_on_lock(window);  // a holder on this machine may have left before it could see the queue
   return Verdict::kQueued;
+}
+
+void Server::jump_queue(Exposure& window, RankId origin) {
+  std::list<Waiter>& queue = window.queue;
+  const auto waiter = std::ranges::find_if(
+      queue, [&](const Waiter& each) { return each.grant.destination == origin; });
+  if (waiter == queue.end()) return;  // its grant is on the way
+  queue.splice(queue.begin(), queue, waiter);
+  pass_on_lock(window);
 }
 
 void Server::pass_on_lock(Exposure& window) {

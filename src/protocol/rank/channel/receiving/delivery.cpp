@@ -55,8 +55,8 @@ void Delivery::on_fetch_ended(ReceiveRequest& receive) {
   --fetches_running_;
   --state.on_paths_;
   // The sender of a held channel ignores the news if it has not read the take yet.
-  if (receive.sender_was_told && !is_from_window_server(receive.matched) &&
-      !channel.in.hold.is_held() && state.releases_due_.size() < kMostDeferredReleases) {
+  if (receive.sender_was_told && !channel.in.hold.is_held() &&
+      state.releases_due_.size() < kMostDeferredReleases) {
     defer_release(channel, receive.id);
     return complete(receive, receive.matched);
   }

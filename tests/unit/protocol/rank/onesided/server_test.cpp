@@ -72,11 +72,11 @@ TEST(LockWord, NewReadersJoinTheQueueAndTheLastHolderPassesTheLockOn) {
   lock.show_queue(true);
   EXPECT_FALSE(lock.try_lock_for_queue(LockKind::kExclusive));
   EXPECT_FALSE(lock.try_lock(LockKind::kShared));
-  EXPECT_TRUE(lock.try_lock(LockKind::kSharedAhead));
+  EXPECT_TRUE(lock.try_lock_for_queue(LockKind::kShared));
   EXPECT_FALSE(lock.unlock(LockKind::kShared));
   EXPECT_TRUE(lock.unlock(LockKind::kShared));
   EXPECT_TRUE(lock.try_lock_for_queue(LockKind::kExclusive));
-  EXPECT_FALSE(lock.try_lock(LockKind::kSharedAhead));
+  EXPECT_FALSE(lock.try_lock_for_queue(LockKind::kShared));
 }
 
 }  // namespace
