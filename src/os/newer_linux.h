@@ -13,8 +13,6 @@ inline constexpr long kEpollPwait2 = 441;      // 5.11
 
 inline constexpr unsigned kCloseRangeUnshare = 2;
 
-inline constexpr int kMadvCollapse = 25;  // 6.1
-
 // Socket options.
 inline constexpr int kUdpSegment = 103;  // 4.18
 inline constexpr int kUdpGro = 104;      // 5.0

@@ -7,7 +7,6 @@
 #pragma once
 
 #include "protocol/rank/base/port.h"
-#include "rank/huge_pages.h"
 #include "rank/inbox_copier.h"
 #include "rank/local_rendezvous.h"
 #include "rank/remote_path.h"
@@ -31,7 +30,6 @@ class SharedPort final : public Port {
   void set_closed(bool closed) override;
   void raise_alert(Time rejected_at) override;
   bool read_memory(RankId owner, std::uint64_t address, Bytes out) override;
-  void on_buffer_fetched(RankId receiver, ConstBytes buffer) override;
   Time now() const override;
 
   RemotePath& remote() { return remote_; }
@@ -52,7 +50,6 @@ class SharedPort final : public Port {
   const shm::Segment& segment_;
   LocalRendezvous rendezvous_;
   InboxCopier copier_;
-  HugePages huge_pages_;
   RemotePath remote_;
   shm::PacketRing::Reservation reserved_;
   shm::PacketRing::TinyPayload tiny_payload_{};

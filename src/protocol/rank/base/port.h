@@ -42,8 +42,6 @@ class Port {
 
   // Copies straight from another rank's memory. False if it is out of reach, or better pulled.
   virtual bool read_memory(RankId owner, std::uint64_t address, Bytes out) = 0;
-  // A hint that a receiver has fetched this buffer of the program's with no help from this rank.
-  virtual void on_buffer_fetched(RankId /*receiver*/, ConstBytes /*buffer*/) {}
 
   virtual Time now() const = 0;
 };

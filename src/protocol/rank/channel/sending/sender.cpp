@@ -202,11 +202,7 @@ void Sender::on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t 
   require_of_peer(message && message->place == Place::kAwaitingClearToSend && message->accepted &&
                       end <= message->bytes,
                   "clear-to-send for a message that is not awaiting one");
-  if (end == 0) {
-    if (const SendRequest* send = message->request; send && send->exposed_on && !send->data.layout)
-      port_.on_buffer_fetched(channel.peer, {send->data.base, send->data.bytes});
-    return kept_.finish(channel, *message);
-  }
+  if (end == 0) return kept_.finish(channel, *message);
   require_of_peer(offset == 0 || (offset < end && message->rendezvous && message->request),
                   "clear-to-send with an impossible offset");
   if (SendRequest* send = message->request) {
