@@ -7,7 +7,10 @@ namespace {
 constexpr Duration kPatience = std::chrono::microseconds(50);
 constexpr std::size_t kWorthASystemCall = 16 * kKiB;
 // More than this at a time leaves the caches, and the extra copy then costs more than it saves.
-constexpr std::size_t kMostFromABusySender = 1536 * kKiB;
+constexpr std::size_t kMostFromABusySender = 2 * kMiB;
+// With several messages, the rank probably receives as many, and the caches must hold those too.
+constexpr std::size_t kMostInAnExchange = kMiB;
+constexpr Duration kMostExtraPatience = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -21,7 +24,11 @@ void LocalRendezvous::on_unhurried(std::int32_t index, const PacketHeader& heade
   if (header.has(kRendezvous) && header.amount >= kWorthASystemCall) {
     only_receiver_ = announced_bytes_ == 0 || only_receiver_ == index + 1 ? index + 1 : 0;
     announced_bytes_ += header.amount;
-    is_too_much_ |= announced_bytes_ > kMostFromABusySender;
+    const bool is_exchange = announced_bytes_ > header.amount && only_receiver_ == 0;
+    is_too_much_ |= announced_bytes_ > (is_exchange ? kMostInAnExchange : kMostFromABusySender);
+    // The peers have as much to pack as this rank had, and may have begun later.
+    if (is_exchange)
+      extra_patience_ = std::min(4 * time_to_copy(announced_bytes_), kMostExtraPatience);
   }
   const Time now = os::now();
   const Time due = now + kPatience;
@@ -36,12 +43,13 @@ void LocalRendezvous::on_unhurried(std::int32_t index, const PacketHeader& heade
 }
 
 Time LocalRendezvous::deadline() const {
-  return unhurried_.empty() ? kNever : std::ranges::min(unhurried_, {}, &Unhurried::due).due;
+  if (unhurried_.empty()) return kNever;
+  return std::ranges::min(unhurried_, {}, &Unhurried::due).due + extra_patience_;
 }
 
 void LocalRendezvous::hurry(Time due_by) {
   std::erase_if(unhurried_, [&](const Unhurried& peer) {
-    if (peer.due > due_by) return false;
+    if (peer.due + extra_patience_ > due_by) return false;
     shm::PacketRing& inbox = attachment_.segment().inbox(peer.index);
     if (inbox.has_read(peer.place)) return true;
     inbox.note_urgent_packet();
@@ -54,6 +62,7 @@ void LocalRendezvous::volunteer() { show(!is_too_much_, only_receiver_); }
 
 void LocalRendezvous::end_spell() {
   announced_bytes_ = 0;
+  extra_patience_ = {};
   absences_.on_spell_over();
   show(!is_too_much_ && !absences_.next_may_be_long(), 0);
 }

@@ -7,7 +7,7 @@
 //
 // Neither side's packet wakes a peer that is between two calls, since the progress thread would
 // take the core from a program that is about to call anyway. A rank *hurries* such a peer once it
-// has waited for a while. See journal/copies-in-a-machine.md.
+// has waited for a while. See journal/copies-in-a-machine.md and journal/halos.md.
 #pragma once
 
 #include <vector>
@@ -83,6 +83,7 @@ class LocalRendezvous {
   std::uint64_t announced_bytes_ = 0;  // since the program last completed a wait
   std::int32_t only_receiver_ = 0;     // of those, as RankBoard::copies_for has it
   bool is_too_much_ = false;           // to copy; that holds for the rest of a collective
+  Duration extra_patience_{};
   Absences absences_;
 };
 
