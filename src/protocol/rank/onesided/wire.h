@@ -33,7 +33,8 @@ struct Limits {
 
 enum class Verb : std::uint8_t {
   kAccess,
-  kTransfer,  // a long contiguous put or get; it is the last command of its batch
+  kTransfer,      // a long contiguous put or get; it is the last command of its batch
+  kAccessIfFree,  // a whole epoch: it takes a shared lock, if that is free, for just this access
   kLock,
   kJumpQueue,  // an origin that is queued for the lock goes ahead of all others
   kUnlock,
@@ -43,6 +44,7 @@ enum class Verb : std::uint8_t {
 enum class Verdict : std::uint8_t {
   kDone,
   kQueued,   // the lock is taken, and a grant will follow
+  kNotFree,  // of kAccessIfFree, which has done nothing
   kRefused,  // the access is not inside the window, and has done nothing
 };
 
