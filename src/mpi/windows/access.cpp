@@ -69,10 +69,6 @@ void send_to_server(const char* name, MemoryWindow& window, const WindowAccess& 
                       .operand = access.operand.buffer,
                       .result = access.result.buffer,
                       .layouts = keep_layouts(access)};
-  if (window.epochs.permits[access.target.rank] == Permit::kPostponedLock) {
-    if (!request && postpone(operation)) return;
-    take_postponed_lock(name);
-  }
   Call call(name);
   if (window.flavor == MPI_WIN_FLAVOR_DYNAMIC) check_with_target(call, window, operation);
   if (!request) return issue(call, window.account, operation);

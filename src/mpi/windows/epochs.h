@@ -16,7 +16,6 @@ enum class Permit : std::uint8_t {
   // From here on, an access may go ahead.
   kSharedLock,
   kExclusiveLock,
-  kPostponedLock,  // a shared one that has not been asked for; see passive_target.cpp
   kUncheckedLock,  // MPI_MODE_NOCHECK: the target knows nothing of it
   kStarted,
 };

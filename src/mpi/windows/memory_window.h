@@ -72,9 +72,5 @@ inline void check_assertion(int assertion, int allowed) {
 
 // For an access whose permit does not let it go ahead. It takes a lock that is due, or fails.
 void obtain_permit(MemoryWindow& window, int rank);
-// For an access whose lock has been postponed. True if the access now waits for the unlock too.
-bool postpone(const onesided::Operation& access);
-// Takes the lock that has been postponed, and issues its access.
-void take_postponed_lock(const char* name);
 
 }  // namespace sluice::mpi

@@ -1,5 +1,4 @@
 // Synchronization in which the target takes no part: locks and flushes.
-#include <array>
 #include <optional>
 #include <thread>
 
@@ -14,37 +13,6 @@ using onesided::Verb;
 using Milestone = onesided::Origin::Milestone;
 
 constinit std::atomic<int> locks_held = 0;  // or asked for, in all of this rank's windows
-
-// Many epochs are a shared lock, one short access and an unlock, which would take two round trips
-// and three messages. So that lock and that access wait for the unlock, and go as one command. Any
-// other use of the epoch takes the lock first. So does any other lock, since programs order their
-// locks to avoid deadlocks. An exclusive lock is never postponed, since programs also guard other
-// things with it. Nor is any where threads call at once, so this needs no guard.
-struct Postponed {
-  MemoryWindow* window = nullptr;  // null if there is none
-  int rank = 0;
-  std::optional<onesided::Operation> access;
-  std::array<std::byte, 4 * kKiB> operand{};
-};
-constinit Postponed postponed;
-
-bool can_postpone_lock(const MemoryWindow& window, int rank) {
-  return !window.parts[rank].control && window.flavor != MPI_WIN_FLAVOR_DYNAMIC &&
-         this_process.thread_level != MPI_THREAD_MULTIPLE && locks_held == 0 && !postponed.window;
-}
-
-// True if that is the whole epoch done.
-bool try_postponed_epoch(const char* name) {
-  if (!postponed.access) return false;
-  onesided::Operation epoch = *postponed.access;
-  epoch.verb = Verb::kAccessIfFree;
-  Call call(name);
-  if (ask(call, postponed.window->account, epoch) != onesided::Verdict::kDone) return false;
-  postponed.window->epochs.permits[postponed.rank] = Permit::kNone;
-  postponed.window = nullptr;
-  postponed.access.reset();
-  return true;
-}
 
 // No event ends such a wait, so it polls, and ever more seldom.
 bool is_granted_within(const char* name, const ReceiveRequest& grant, Duration patience) {
@@ -64,7 +32,6 @@ bool is_granted_within(const char* name, const ReceiveRequest& grant, Duration p
 // it does so in a row. The waits soon outlast the other readers' epochs, and let the writer in.
 void acquire(const char* name, MemoryWindow& window, int rank, LockKind kind) {
   constexpr Duration kFirstPatience = std::chrono::microseconds(200);
-  if (postponed.window) take_postponed_lock(name);
   const bool is_shared = kind == LockKind::kShared;
   const bool may_jump = locks_held++ > 0 && is_shared;
   const Permit held = is_shared ? Permit::kSharedLock : Permit::kExclusiveLock;
@@ -142,40 +109,18 @@ void order_memory() {
 }
 
 // Without a rank, it flushes all.
-[[gnu::always_inline]] inline int enter_flush(const char* pmpi_name, MPI_Win win,
-                                              std::optional<int> rank, Milestone milestone) {
+int enter_flush(const char* pmpi_name, MPI_Win win, std::optional<int> rank, Milestone milestone) {
   return enter_window(pmpi_name, win, [&](const char* name, MemoryWindow& window) {
     check_job();
     if (rank == MPI_PROC_NULL) return;
     if (rank) window.check_rank(*rank);
     if (!window.epochs.is_passive()) fail(MPI_ERR_RMA_SYNC, "no lock is held");
-    if (postponed.window == &window) take_postponed_lock(name);
     if (milestone == Milestone::kDone) order_memory();
     flush(name, window, rank ? window.world_rank(*rank) : kAnySource, milestone);
   });
 }
 
 }  // namespace
-
-bool postpone(const onesided::Operation& access) {
-  const std::uint64_t operand_bytes = access.action.operand_bytes(access.bytes);
-  if (postponed.access || access.scattering ||
-      std::max(access.bytes, operand_bytes) > postponed.operand.size()) {
-    return false;
-  }
-  access.operand.read(0, Bytes(postponed.operand).first(operand_bytes));
-  postponed.access.emplace(access).operand = {postponed.operand.data(), operand_bytes};
-  return true;
-}
-
-void take_postponed_lock(const char* name) {
-  MemoryWindow& window = *std::exchange(postponed.window, nullptr);
-  std::optional<onesided::Operation> access = std::exchange(postponed.access, std::nullopt);
-  acquire(name, window, postponed.rank, LockKind::kShared);
-  if (!access) return;
-  Call call(name);
-  issue(call, window.account, *access);
-}
 
 void obtain_permit(MemoryWindow& window, int rank) {
   constexpr const char* kName = "MPI_Win_lock_all";
@@ -205,10 +150,6 @@ SLUICE_MPI(Win_lock)(int lock_type, int rank, int assertion, MPI_Win win) {
     }
     if (assertion == MPI_MODE_NOCHECK) {
       epochs.permits[rank] = Permit::kUncheckedLock;
-    } else if (lock_type == MPI_LOCK_SHARED && can_postpone_lock(window, rank)) {
-      postponed.window = &window;
-      postponed.rank = rank;
-      epochs.permits[rank] = Permit::kPostponedLock;
     } else {
       acquire(name, window, rank,
               lock_type == MPI_LOCK_SHARED ? LockKind::kShared : LockKind::kExclusive);
@@ -228,10 +169,6 @@ SLUICE_MPI(Win_unlock)(int rank, MPI_Win win) {
       fail(MPI_ERR_RMA_SYNC, "rank {} has not been locked with MPI_Win_lock", rank);
     }
     --epochs.locks;
-    if (epochs.permits[rank] == Permit::kPostponedLock) {
-      if (try_postponed_epoch(name)) return;
-      take_postponed_lock(name);
-    }
     begin_release(name, window, rank);
     flush(name, window, window.world_rank(rank), Milestone::kDone);
   });

@@ -105,7 +105,7 @@ bool Origin::add_command(Batch& batch, Operation& operation) {
   const Action& action = operation.action;
   const bool transfers = is_transfer(operation);
   const std::uint64_t bytes = transfers ? operation.bytes : bytes_that_fit(batch, operation);
-  if (bytes == 0 && operation.bytes > 0) return false;
+  if (bytes == 0 && operation.verb == Verb::kAccess) return false;
 
   Command command{.verb = transfers ? Verb::kTransfer : operation.verb,
                   .lock = operation.lock,
@@ -126,7 +126,7 @@ bool Origin::add_command(Batch& batch, Operation& operation) {
 
   const std::uint64_t carried = transfers ? 0 : bytes;
   operation.operand.read(operation.issued, batch.commands.take(action.operand_bytes(carried)));
-  if (command.verb != Verb::kAccess || action.fetches || action.change == Change::kNone) {
+  if (transfers || action.fetches || action.change == Change::kNone) {
     batch.loans.push_back({batch.reply_room.used().bytes, operation.result, operation.issued,
                            action.result_bytes(carried), operation.layouts, operation.completion});
     if (operation.completion) ++operation.completion->loans;

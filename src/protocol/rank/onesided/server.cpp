@@ -91,7 +91,6 @@ Verdict Server::obey(Desk& desk, Exposure& window, Cursor& batch, Cursor& reply)
   const auto command = batch.read<Command>();
   switch (command.verb) {
     case Verb::kAccess:
-    case Verb::kAccessIfFree:
       return access(window, command, batch, reply);
     case Verb::kTransfer:
       return transfer(desk, window, command, batch);
@@ -115,11 +114,9 @@ Verdict Server::access(Exposure& window, const Command& command, Cursor& batch, 
   runs_.read(command, batch);
   const Buffer operand = buffer_of(batch.take(action.operand_bytes(command.bytes)));
   const Buffer result = buffer_of(reply.take(action.result_bytes(command.bytes)));
-  const bool is_inside = runs_.is_inside(window.regions);
-  const bool locks = command.verb == Verb::kAccessIfFree;
-  if (!is_inside || (locks && !window.lock.try_lock(LockKind::kShared))) {
+  if (!runs_.is_inside(window.regions)) {
     std::memset(result.base, 0, result.bytes);
-    return is_inside ? Verdict::kNotFree : Verdict::kRefused;
+    return Verdict::kRefused;
   }
   const Buffer target = runs_.buffer(window.base);
   const bool combines = action.change == Change::kCombine;
@@ -128,7 +125,6 @@ Verdict Server::access(Exposure& window, const Command& command, Cursor& batch, 
                       (action.change != Change::kSwapIfEqual || !target.layout),
                   "one-sided access that is not defined");
   perform(action, kernel, target, operand, result);
-  if (locks && window.lock.unlock(LockKind::kShared)) pass_on_lock(window);
   return Verdict::kDone;
 }
 

@@ -33,8 +33,7 @@ struct Limits {
 
 enum class Verb : std::uint8_t {
   kAccess,
-  kTransfer,      // a long contiguous put or get; it is the last command of its batch
-  kAccessIfFree,  // a whole epoch: it takes a shared lock, if that is free, for just this access
+  kTransfer,  // a long contiguous put or get; it is the last command of its batch
   kLock,
   kJumpQueue,  // an origin that is queued for the lock goes ahead of all others
   kUnlock,
@@ -44,7 +43,6 @@ enum class Verb : std::uint8_t {
 enum class Verdict : std::uint8_t {
   kDone,
   kQueued,   // the lock is taken, and a grant will follow
-  kNotFree,  // of kAccessIfFree, which has done nothing
   kRefused,  // the access is not inside the window, and has done nothing
 };
 
