@@ -68,10 +68,11 @@ template <class Value, class Index>
 struct Packed<Located<Value, Index>> : PackedPair<Located<Value, Index>, Value, Index> {};
 
 // Given two NaNs a processor keeps the first, and a compiler may swap the operands of + and *. So
-// the right one is hidden whenever the left is a NaN.
+// the right one is hidden then. If that depended on the left alone, AVX-512 would load the right
+// under a mask, and so only once the left had come from memory.
 template <class T>
 T unless_nan(T left, T right) {
-  return left == left ? right : T{0};  // NOLINT(misc-redundant-expression)
+  return (left == left) | (right == right) ? right : T{0};  // NOLINT(misc-redundant-expression)
 }
 
 // Integers wrap around, as programs expect.

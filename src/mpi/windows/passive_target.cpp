@@ -109,7 +109,8 @@ void order_memory() {
 }
 
 // Without a rank, it flushes all.
-int enter_flush(const char* pmpi_name, MPI_Win win, std::optional<int> rank, Milestone milestone) {
+[[gnu::always_inline]] inline int enter_flush(const char* pmpi_name, MPI_Win win,
+                                              std::optional<int> rank, Milestone milestone) {
   return enter_window(pmpi_name, win, [&](const char* name, MemoryWindow& window) {
     check_job();
     if (rank == MPI_PROC_NULL) return;
