@@ -41,7 +41,9 @@ void InboxCopier::copy(std::int32_t index, ConstBytes data, Bytes payload) {
   } else {
     std::memcpy(payload.data(), data.data(), data.size());
   }
+  far_peers_ -= choice.better() == CopyChoice::kPastCaches;
   choice.on_copied(data.size(), os::now() - began);
+  far_peers_ += choice.better() == CopyChoice::kPastCaches;
 }
 
 void copy_past_caches(ConstBytes from, Bytes to) {

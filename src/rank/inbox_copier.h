@@ -19,6 +19,7 @@ class CopyChoice {
  public:
   enum Way : std::uint8_t { kThroughCaches, kPastCaches };
 
+  Way better() const { return better_; }
   Way next() const;
   // After each copy, which has gone the way that next() gave.
   void on_copied(std::size_t bytes, Duration took);
@@ -35,9 +36,11 @@ class InboxCopier {
 
   // `index` is the inbox's owner's number within the machine.
   void copy(std::int32_t index, ConstBytes data, Bytes payload);
+  bool has_far_peer() const { return far_peers_ > 0; }
 
  private:
   std::vector<CopyChoice> choices_;
+  int far_peers_ = 0;  // for which it is better to go past the caches
 };
 
 // The bytes are visible to other cores before any later store.

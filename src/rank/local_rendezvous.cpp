@@ -8,14 +8,16 @@ constexpr Duration kPatience = std::chrono::microseconds(50);
 constexpr std::size_t kWorthASystemCall = 16 * kKiB;
 // More than this at a time leaves the caches, and the extra copy then costs more than it saves.
 constexpr std::size_t kMostFromABusySender = 2 * kMiB;
-// With several messages, the rank probably receives as many, and the caches must hold those too.
-constexpr std::size_t kMostInAnExchange = kMiB;
+// Between far cores both copies go through memory, which a machine full of halos soon saturates.
+constexpr std::size_t kMostInFarHalos = kMiB;
 constexpr Duration kMostExtraPatience = std::chrono::milliseconds(2);
 
 }  // namespace
 
 LocalRendezvous::LocalRendezvous(const Attachment& attachment)
-    : attachment_(attachment), peer_memory_(attachment) {
+    : attachment_(attachment),
+      peer_memory_(attachment),
+      copier_(attachment.segment().rank_count()) {
   unhurried_.reserve(kMostUnhurried);  // a packet that is being committed cannot fail
 }
 
@@ -25,7 +27,9 @@ void LocalRendezvous::on_unhurried(std::int32_t index, const PacketHeader& heade
     only_receiver_ = announced_bytes_ == 0 || only_receiver_ == index + 1 ? index + 1 : 0;
     announced_bytes_ += header.amount;
     const bool is_exchange = announced_bytes_ > header.amount && only_receiver_ == 0;
-    is_too_much_ |= announced_bytes_ > (is_exchange ? kMostInAnExchange : kMostFromABusySender);
+    const bool are_far_halos =
+        is_exchange && !header.has(kCollectiveLane) && copier_.has_far_peer();
+    is_too_much_ |= announced_bytes_ > (are_far_halos ? kMostInFarHalos : kMostFromABusySender);
     // The peers have as much to pack as this rank had, and may have begun later.
     if (is_exchange)
       extra_patience_ = std::min(4 * time_to_copy(announced_bytes_), kMostExtraPatience);

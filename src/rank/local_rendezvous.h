@@ -15,6 +15,7 @@
 #include "os/clock.h"
 #include "protocol/rank/base/window_traffic.h"
 #include "rank/absences.h"
+#include "rank/inbox_copier.h"
 #include "rank/peer_memory.h"
 
 namespace sluice {
@@ -58,6 +59,7 @@ class LocalRendezvous {
     if (announced_bytes_ > 0) end_spell();
   }
 
+  InboxCopier& copier() { return copier_; }
   // False if the message is better pulled through the inbox, or is out of reach.
   bool read(std::int32_t index, std::uint64_t address, Bytes out);
 
@@ -79,6 +81,7 @@ class LocalRendezvous {
 
   const Attachment& attachment_;
   PeerMemory peer_memory_;
+  InboxCopier copier_;
   std::vector<Unhurried> unhurried_;
   std::uint64_t announced_bytes_ = 0;  // since the program last completed a wait
   std::int32_t only_receiver_ = 0;     // of those, as RankBoard::copies_for has it

@@ -7,7 +7,6 @@
 #pragma once
 
 #include "protocol/rank/base/port.h"
-#include "rank/inbox_copier.h"
 #include "rank/local_rendezvous.h"
 #include "rank/remote_path.h"
 
@@ -19,7 +18,6 @@ class SharedPort final : public Port {
       : attachment_(attachment),
         segment_(attachment.segment()),
         rendezvous_(attachment),
-        copier_(segment_.rank_count()),
         remote_(attachment) {}
 
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
@@ -49,7 +47,6 @@ class SharedPort final : public Port {
   const Attachment& attachment_;
   const shm::Segment& segment_;
   LocalRendezvous rendezvous_;
-  InboxCopier copier_;
   RemotePath remote_;
   shm::PacketRing::Reservation reserved_;
   shm::PacketRing::TinyPayload tiny_payload_{};
