@@ -69,3 +69,7 @@ of different builds.
 ## What is open
 - Today's code has the ample credit, and has not run on these machines. Repeat the first job with one, two and four packets as the least.
 - 1,000 machines have not been tried, and computing threads are not paused during a stop.
+
+## With lanes and ample credit
+
+The same job on another 48 machines, at `b01dc834`: none of 102 recoveries was over 100 ms. The median was 33 ms, and the longest 99.

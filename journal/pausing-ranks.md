@@ -57,7 +57,7 @@ record each way on each link. The table has the median of 32 recoveries without 
 
 - **The alert** takes two or three hops of 2 ms. The collector's agent stops 0.1 ms after the rejection. Its acknowledgements already spread the stop through the grid,
   so half of the job has stopped before the report says that a root has.
-- **The drain** waits for the fence's 25 ms, because in nearly every recovery a few machines are stalled. Nine tenths have drained by then, with 12 ms to spare.
+- **The drain** waits for the fence's 25 ms, because in nearly every recovery a few machines are stalled. It could not end much sooner, since the 98% that a fence needs have drained only after 31 ms.
 - **The resume** reaches nine tenths of the job in 6 ms. The other 20 are the slowest machine's stall.
 
 The slow machines were the same few each time. Their hosts took 15 to 28% of the time in which they wanted to run, against 9% for the median machine. A record is late both in
