@@ -16,6 +16,7 @@ years at a billion a second. We listed the fields of 32 bits or less in the head
 | an inbox's or outbox's cells | 32, and a stamp of 14 | yes, within the hour | Only differences are used, of at most 1,024. | yes |
 | their bytes | 32 | every 4 GiB | likewise | no need |
 | a team's operations, and their tags | 32 and 30 | yes | No rank is over 128 operations ahead, and 128 divides both ranges. | yes |
+| an operation on bulletins | 64, from the team's 32 | no | Each step adds the difference. | yes |
 | a credit's serial | 32 | yes | It is compared by signed difference. | yes |
 | frames in a pong's receipt | 32 | yes | likewise | no |
 | a lane's barrier: packets sent by the flow | 32 | yes | It is compared only for equality. | no |
