@@ -1,8 +1,8 @@
 #include "protocol/rank/collective/collectives.h"
 #include "protocol/rank/collective/meeting/algorithms.h"
+#include "protocol/rank/collective/moving/alltoall_by_sites.h"
 #include "protocol/rank/collective/moving/empty_blocks.h"
 #include "protocol/rank/collective/moving/spread.h"
-#include "protocol/rank/collective/moving/alltoall_by_sites.h"
 #include "protocol/rank/collective/reducing/lengths.h"
 #include "protocol/rank/collective/run_ahead.h"
 #include "protocol/rank/collective/transfers.h"
@@ -121,13 +121,19 @@ Step alltoall(Operation& op, const Blocks& input, const Blocks& output) {
     co_await agree_on_empty_blocks(op, input, output, skips_empty);
     if (!op.is_sound()) co_return;  // and so do all the others
   }
-  static const int algo = getenv("ALGO") ? atoi(getenv("ALGO")) : 0;
-  const auto b = output.block(0).bytes();
-  if (algo && output.is_uniform() && b > 256) co_await compare_lengths(op, b);
-  if (algo == 1 && output.is_uniform() && can_bundle_by_sites(op, b)) {
-    co_await alltoall_by_sites(op, input, output, std::max<std::uint64_t>(b, 256));
-  } else if (is_worth_bundling(op, output)) {
+  if (is_worth_bundling(op, output)) {
     co_await alltoall_bundled(op, input, output);
+    co_return;
+  }
+  const bool may_go_by_sites = output.is_uniform() && has_sites_worth_bundling(op);
+  if (may_go_by_sites) {
+    // The length decides the algorithm and its rounds, so ranks that differ would wait for ever.
+    op.check_length(input.block(0).bytes(), output.block(0).bytes());
+    co_await compare_lengths(op, output.block(0).bytes());
+    if (!op.is_sound()) co_return;  // and so do all the others
+  }
+  if (may_go_by_sites && are_worth_bundling_by_sites(op, output)) {
+    co_await alltoall_by_sites(op, input, output);
   } else if (&input == &output) {
     co_await alltoall_in_place(op, output, skips_empty);
   } else {

@@ -10,7 +10,7 @@ std::uint64_t sites_in_a_round(const Operation& op, std::uint64_t block_bytes) {
   for (int site = 0; site < op.team().sites(); ++site) {
     widest = std::max(widest, op.team().site(site).size());
   }
-  return op.tuning().segment_bytes / 2 / (widest * std::max<std::uint64_t>(block_bytes, 1));
+  return op.tuning().segment_bytes / 2 / (widest * block_bytes);
 }
 
 // Two sites deal with each other in the turn that is the sum of their numbers. So both do it at the
@@ -30,7 +30,8 @@ struct Round {
   void for_each_target_of(int place, auto visit) const {
     for (int turn = first_turn; turn < end_turn; ++turn) {
       const RankRange site = partner(turn);
-      for (int target = site.first + place; target < site.end; target += own().size()) visit(target);
+      for (int target = site.first + place; target < site.end; target += own().size())
+        visit(target);
     }
   }
   std::size_t targets_of(int place) const {
@@ -53,7 +54,7 @@ Step swap_within_site(Operation& op, const Round& round, const Blocks& input, st
   const auto pack = [&](int place, std::byte* row) {
     std::size_t length = 0;
     round.for_each_target_of(place, [&](int target) {
-      if (op.is_sound()) input.block(target).read(row + length);
+      input.block(target).read(row + length);
       length += bytes;
     });
     return View(row, length);
@@ -93,8 +94,7 @@ Step swap_between_sites(Operation& op, const Round& round, const std::byte* held
       }
       ++column;
       co_await transfers.room_for(1);
-      if (target != op.self()) transfers.send(target, bundle);
-      if (target == op.self() && op.is_sound()) copy(bundle, output.range(site));
+      target == op.self() ? copy(bundle, output.range(site)) : transfers.send(target, bundle);
     }
   }
   co_await transfers.finish();
@@ -102,16 +102,20 @@ Step swap_between_sites(Operation& op, const Round& round, const std::byte* held
 
 }  // namespace
 
-bool can_bundle_by_sites(const Operation& op, std::uint64_t block_bytes) {
-  return sites_in_a_round(op, block_bytes) > 0;
+bool has_sites_worth_bundling(const Operation& op) {
+  const int sites = op.team().sites();
+  return sites > 1 && op.size() >= std::max(2 * sites, 4 * op.tuning().window);
 }
 
-Step alltoall_by_sites(Operation& op, const Blocks& input, const Blocks& output,
-                       std::uint64_t most_bytes) {
+bool are_worth_bundling_by_sites(const Operation& op, const Blocks& blocks) {
+  const std::uint64_t bytes = blocks.block(0).bytes();
+  return bytes <= op.tuning().alltoall_by_sites_bytes && sites_in_a_round(op, bytes) > 0;
+}
+
+Step alltoall_by_sites(Operation& op, const Blocks& input, const Blocks& output) {
   const std::size_t bytes = output.block(0).bytes();
-  op.check_length(input.block(0).bytes(), bytes);
   const int sites = op.team().sites();
-  const auto turns = static_cast<int>(std::min<std::uint64_t>(sites_in_a_round(op, most_bytes), sites));
+  const auto turns = static_cast<int>(std::min<std::uint64_t>(sites_in_a_round(op, bytes), sites));
   for (int first = 0; first < sites; first += turns) {
     const Round round{op.team(), first, std::min(first + turns, sites)};
     const Scratch held(op.pool(), round.own().size() * round.targets_of(round.own_place()) * bytes);

@@ -60,6 +60,21 @@ TEST(CollectiveBounds, SmallBlocksOfAnAlltoallAreBundledEvenIfTheyExceedASegment
   EXPECT_LE(job.peak_scratch_bytes(), 4 * kSegment);
 }
 
+TEST(CollectiveBounds, MediumBlocksOfAnAlltoallCrossBetweenMachinesOnceAndInBundles) {
+  constexpr JobShape kShape{256, 16};
+  constexpr std::size_t kBlock = 512;
+  constexpr std::size_t kSegment = 64 * kKiB;
+  TestJob job({kShape, {.segment_bytes = kSegment}});
+  Buffers data(kShape.ranks, kShape.ranks * kBlock);
+  const std::vector<Blocks> blocks = data.as_blocks();
+  ASSERT_TRUE(
+      job.run([&](Operation& op) { return alltoall(op, blocks[op.self()], blocks[op.self()]); }));
+  constexpr std::size_t kComparingLengths = 2 * kShape.nodes + 4;
+  EXPECT_LE(job.traffic().messages_between_machines, 256 * 15 + kComparingLengths);
+  EXPECT_LE(std::ranges::max(job.traffic().bytes_into_machine), 16 * 240 * kBlock + kKiB);
+  EXPECT_LE(job.peak_scratch_bytes(), 2 * kSegment);
+}
+
 TEST(CollectiveBounds, AShortAllreduceOnFourMachinesHasNoRankSendToTwoOfThem) {
   for (const JobShape& shape : {JobShape{32, 4}, {13, 4}, {9, 3}}) {
     TestJob job({shape});

@@ -135,6 +135,43 @@ TEST(DifferentLengths, AreNoticedWhereverTheSegmentsEnd) {
   }
 }
 
+// Up to 3 words go by sites in one round, and up to 6 in several. More go directly.
+TEST(DifferentLengths, AreNoticedByEveryRankOfAnAlltoallThatMayGoBySites) {
+  constexpr JobShape kShape{11, 3};
+  const Tuning tuning{.segment_bytes = 72 * kWord,
+                      .bundled_alltoall_bytes = kWord,
+                      .alltoall_by_sites_bytes = 6 * kWord,
+                      .window = 2};
+  const auto expect_all_to_notice = [&](int odd_rank, std::size_t usual, std::size_t odd_input,
+                                        std::size_t odd_output) {
+    SCOPED_TRACE(testing::Message() << "rank " << odd_rank << " sends " << odd_input
+                                    << " words and expects " << odd_output << " for " << usual);
+    std::deque<Memory> memory;
+    std::deque<Blocks> blocks;
+    for (int rank = 0; rank < kShape.ranks; ++rank) {
+      for (const std::size_t odd : {odd_input, odd_output}) {
+        memory.emplace_back(Words(kShape.ranks * (rank == odd_rank ? odd : usual)), false);
+        blocks.emplace_back(memory.back().buffer(), kShape.ranks);
+      }
+    }
+    TestJob job({kShape, tuning});
+    ASSERT_TRUE(job.run([&](Operation& op) {
+      return alltoall(op, blocks[2UL * op.self()], blocks[2UL * op.self() + 1]);
+    }));
+    for (int rank = 0; rank < kShape.ranks; ++rank) EXPECT_NE(job.mismatch(rank), Mismatch::kNone);
+  };
+  for (int odd_rank = 0; odd_rank < kShape.ranks; ++odd_rank) {
+    for (const std::size_t usual : {2, 3, 6, 7}) {
+      for (const std::size_t odd : {2, 3, 6, 7}) {
+        if (odd == usual) continue;
+        expect_all_to_notice(odd_rank, usual, odd, odd);
+        expect_all_to_notice(odd_rank, usual, odd, usual);
+        expect_all_to_notice(odd_rank, usual, usual, odd);
+      }
+    }
+  }
+}
+
 // With 17 ranks, the lengths are compared before the data moves.
 TEST(DifferentLengths, AreNoticedByEveryRankOfAShortScan) {
   for (const Reducer reducer : {scan, exclusive_scan}) {
