@@ -1,5 +1,6 @@
 // Prints a line of JSON with what the start, and then each case, has cost. run.py compares those of
 // two jobs. With many ranks to a core the clock says little, so the measure is processor time.
+#include <malloc.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -47,6 +48,7 @@ class Meter {
   // Times are for each turn. All but the wall's and the agent's memory are also for each rank.
   void print(const std::string& name, Need need, const Reading& from, const Reading& to,
              int turns) const {
+    malloc_trim(0);
     const double share = 1.0 / world_.size;
     const nlohmann::json row{
         {"case", name},
@@ -108,6 +110,9 @@ int main(int argc, char** argv) {
   const Meter::Reading at_birth{.wall_ms = 0, .rank_ms = 0, .agent_ms = 0};
   MPI_Init(&argc, &argv);
   const Meter::Reading started{.wall_ms = 0};
+  // Or the page faults of the cases' own buffers, in every turn, would be most of their cost.
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  mallopt(M_TRIM_THRESHOLD, 1 << 30);
   std::vector<std::string> names;
   int turns = 4;
   CLI::App app("Measures what the start and some calls cost each rank, and checks every answer.");
