@@ -19,7 +19,7 @@ std::optional<Bytes> RemotePath::reserve_in_outbox(std::size_t payload_bytes) {
   // each bit of room as it came free, and a long one would never fit.
   const auto try_to_reserve = [&]() -> std::optional<shm::PacketRing::Reservation> {
     if (outbox_was_full_ && !outbox.is_half_empty()) return std::nullopt;
-    auto room = outbox.reserve(payload_bytes, shm::PacketRing::kDataBytes / 2);
+    auto room = outbox.reserve(payload_bytes, attachment_.segment().ring_bytes() / 2);
     outbox_was_full_ = !room;
     return room;
   };

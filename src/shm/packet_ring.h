@@ -31,7 +31,8 @@ namespace sluice::shm {
 
 inline constexpr std::size_t kCacheLine = 64;
 
-// In zeroed memory that no constructor has run on, call initialize() first.
+// In zeroed memory that no constructor has run on, call initialize() first. It uses only the first
+// footprint() bytes of the object.
 class PacketRing {
   struct Cell;
   // Both counts wrap, at a multiple of their ring's size.
@@ -43,7 +44,10 @@ class PacketRing {
 
  public:
   static constexpr std::uint32_t kCells = 1024;
+  // The size of the ring of bytes is a power of two, from the second of these up to the first.
   static constexpr std::uint32_t kDataBytes = 2 * kMiB;
+  static constexpr std::uint32_t kLeastDataBytes = 256 * kKiB;
+  static_assert(kLeastDataBytes >= 2 * kMaxPayload, "an empty ring must take any packet");
 
   // A payload up to this size lies in its cell.
   using TinyPayload = std::array<std::byte, 16>;
@@ -77,8 +81,8 @@ class PacketRing {
     std::uint64_t payload_bytes = 0;
 
     // Whether the two use the same memory, in whichever turn of the ring.
-    bool overlaps(const Spot& other) const {
-      const auto last = [](const Spot& spot) { return (spot.end.bytes - 1) % kDataBytes; };
+    bool overlaps(const Spot& other, std::uint32_t size) const {
+      const auto last = [&](const Spot& spot) { return offset_of(spot.end.bytes - 1, size); };
       const auto reaches = [&](const Spot& upper, const Spot& lower) {
         return last(upper) - last(lower) < padded(upper.payload_bytes);
       };
@@ -88,7 +92,12 @@ class PacketRing {
     }
   };
 
-  void initialize() {
+  static constexpr std::size_t footprint(std::uint32_t size) {
+    return sizeof(PacketRing) - kDataBytes + size;
+  }
+  void initialize(std::uint32_t size = kDataBytes) {
+    writers_size_.store(size);
+    readers_size_.store(size);
     static_assert((kCounterOrigin & kStampMask) == 0, "zeroed cells must look unwritten");
     set_counters({.cells = kCounterOrigin, .bytes = 0});
   }
@@ -102,12 +111,15 @@ class PacketRing {
   // `announce` is told of each spot just before the writer tries to take it.
   std::optional<Reservation> reserve(std::size_t payload_bytes, std::uint32_t filling_bytes,
                                      std::uint32_t usable_bytes, auto announce) {
+    const std::uint32_t size = writers_size_.load();
+    if (size == 0) return std::nullopt;
+    usable_bytes = std::min(usable_bytes, size);
     const std::uint32_t urgent_packets = urgent_packets_.load();
     Position tail = tail_.load(std::memory_order_relaxed);
     Position head = known_head_.load(std::memory_order_acquire);
     bool head_is_fresh = false;
     while (true) {
-      const Position end = after(tail, payload_bytes);
+      const Position end = after(tail, payload_bytes, size);
       const bool is_filling = exceeds(end, head, kCells / 2, std::min(filling_bytes, usable_bytes));
       if (is_filling && !head_is_fresh) {
         // The reader's own line is fetched only when the writers' copy of it looks bad.
@@ -119,8 +131,12 @@ class PacketRing {
         return std::nullopt;
       } else if (announce(Spot{end, payload_bytes}); tail_.compare_exchange(tail, end)) {
         Cell& cell = cells_[tail.cells % kCells];
-        return Reservation{
-            payload_of(cell, end, payload_bytes), this, &cell, end, is_filling, urgent_packets};
+        return Reservation{payload_of(cell, end, payload_bytes, size),
+                           this,
+                           &cell,
+                           end,
+                           is_filling,
+                           urgent_packets};
       } else {
         head_is_fresh = false;
       }
@@ -192,7 +208,9 @@ class PacketRing {
   bool is_damaged(FunctionRef<bool()> has_writer) const {
     const Position head = head_.load();
     const Position tail = tail_.load();
-    const bool looks_wrong = exceeds(tail, head, kCells, kDataBytes) ||
+    const std::uint32_t size = readers_size_.load();
+    if (size == 0 || size != writers_size_.load()) return true;
+    const bool looks_wrong = exceeds(tail, head, kCells, size) ||
                              (tail.cells != head.cells && !has_writer() && !is_written(head.cells));
     return looks_wrong && head_.load() == head;  // or else the reader has moved on meanwhile
   }
@@ -210,14 +228,16 @@ class PacketRing {
     const std::uint64_t seal = cell.seal.load(std::memory_order_relaxed);
     const std::size_t bytes = (seal & (kVoidBit - 1)) >> kStampBits;
     const PacketHeader header = cell.header;
-    const Position end = after(head, bytes);
+    const std::uint32_t size = readers_size_.load();
+    if (size == 0) return std::nullopt;
+    const Position end = after(head, bytes, size);
     if (bytes > kMaxPayload || seal != seal_of(header, cell.tiny_payload, bytes, end))
         [[unlikely]] {
       if (bytes > kMaxPayload || seal != void_seal_of({end, bytes})) return std::nullopt;
       return Packet{.end = end, .is_void = true};
     }
     // These lines then come from the writer's core while the header is being matched.
-    const Bytes payload = payload_of(cell, end, bytes);
+    const Bytes payload = payload_of(cell, end, bytes, size);
     for (std::size_t at = 0; at < std::min(bytes, kKiB); at += kCacheLine)
       __builtin_prefetch(&payload[at]);
     return Packet{header, payload, end};
@@ -227,14 +247,16 @@ class PacketRing {
   // stays within its first pages, and only a busy one pays for the ring's size.
   void rewind() {
     Position head = head_.load(std::memory_order_relaxed);
-    if (head.bytes % kDataBytes < kRewindAfter) return;
-    const Position start{head.cells, head.bytes + (kDataBytes - head.bytes % kDataBytes)};
+    const std::uint32_t size = readers_size_.load();
+    // Any sooner, and a writer finds the lines still in the reader's cache, which is slower.
+    if (size == 0 || offset_of(head.bytes, size) < size / 4) return;
+    const Position start{head.cells, head.bytes + (size - offset_of(head.bytes, size))};
     if (tail_.compare_exchange(head, start)) head_.store(start);
   }
   // pop() is only a release store. The reader calls this before it looks for writers that wait for
   // room, so that either it sees such a writer or that writer sees the room.
   void publish_pops() { head_.store(head_.load(std::memory_order_relaxed)); }
-  bool is_half_empty() const { return !holds_more_than(kDataBytes / 2); }
+  bool is_half_empty() const { return !holds_more_than(readers_size_.load() / 2); }
   // Or more than half of its cells. Anyone may ask, for a hint.
   bool holds_more_than(std::uint32_t bytes) const {
     return exceeds(tail_.load(), head_.load(), kCells / 2, bytes);
@@ -248,8 +270,21 @@ class PacketRing {
 
  private:
   static constexpr std::size_t kInlineBytes = sizeof(TinyPayload);
-  // Any sooner, and a writer finds the lines still in the reader's cache, which is slower.
-  static constexpr std::uint32_t kRewindAfter = 512 * kKiB;
+
+  // Reads as 0 once it has been damaged.
+  class Size {
+   public:
+    Size() { store(kDataBytes); }
+    void store(std::uint32_t size) { word_.store(size); }
+    std::uint32_t load() const {
+      const std::uint64_t size = word_.load(std::memory_order_relaxed);
+      const bool is_in_range = size - kLeastDataBytes <= kDataBytes - kLeastDataBytes;
+      return is_in_range ? static_cast<std::uint32_t>(size) : 0;
+    }
+
+   private:
+    Scrambled<std::uint64_t, 4> word_;
+  };
 
   static constexpr int kStampBits = 14;
   static constexpr std::uint32_t kStampMask = (1U << kStampBits) - 1;
@@ -306,19 +341,22 @@ class PacketRing {
   static std::uint32_t padded(std::size_t bytes) {
     return static_cast<std::uint32_t>((bytes + kCacheLine - 1) / kCacheLine * kCacheLine);
   }
+  static std::uint32_t offset_of(std::uint32_t bytes, std::uint32_t size) {
+    return bytes & (size - 1);
+  }
   // A payload is never split: one that would cross the end starts at the beginning.
-  static Position after(Position start, std::size_t payload_bytes) {
+  static Position after(Position start, std::size_t payload_bytes, std::uint32_t size) {
     if (payload_bytes <= kInlineBytes) return {start.cells + 1, start.bytes};
-    const std::uint32_t until_end = kDataBytes - start.bytes % kDataBytes;
+    const std::uint32_t until_end = size - offset_of(start.bytes, size);
     const std::uint32_t length = padded(payload_bytes);
     return {start.cells + 1, start.bytes + length + (length > until_end ? until_end : 0)};
   }
   static bool exceeds(Position end, Position head, std::uint32_t cells, std::uint32_t bytes) {
     return end.cells - head.cells > cells || end.bytes - head.bytes > bytes;
   }
-  Bytes payload_of(Cell& cell, Position end, std::size_t bytes) {
+  Bytes payload_of(Cell& cell, Position end, std::size_t bytes, std::uint32_t size) {
     if (bytes <= kInlineBytes) return {cell.tiny_payload.data(), bytes};
-    return {data_.data() + (end.bytes - padded(bytes)) % kDataBytes, bytes};
+    return {data_.data() + offset_of(end.bytes - padded(bytes), size), bytes};
   }
 
   // The writers' words and the reader's are two lines apart, since processors fetch lines in pairs.
@@ -331,9 +369,11 @@ class PacketRing {
   Scrambled<Position, 2> known_head_;
   // Any writer raises it; see commit(). Only its changes matter, so any value is safe.
   std::atomic<std::uint32_t> urgent_packets_;
+  Size writers_size_;  // of `data_`; each side has its own, in a line that it reads anyway
   // The end of what has been read. Only the reader stores it, with at least release order, after
   // its last use of the packet. Writers may then reuse that room.
   alignas(2 * kCacheLine) Scrambled<Position, 3> head_;
+  Size readers_size_;
   // A cell and its bytes belong to their writer until the commit, and then to the reader.
   alignas(2 * kCacheLine) std::array<Cell, kCells> cells_;
   std::array<std::byte, kDataBytes> data_;

@@ -12,6 +12,15 @@ std::uint64_t layout_version() { return std::stoull(std::string(build_id()), nul
 
 constexpr std::string_view kFailureWord = "the job's state";
 
+// Any rank may write to every inbox. It then takes a page fault for each of their pages, and keeps
+// 8 bytes of page table for it. So a wide machine has smaller rings, or both would grow with the
+// square of its ranks.
+std::uint32_t ring_bytes_for(std::size_t ranks) {
+  constexpr std::size_t kAllInboxesBytes = 192 * kMiB;  // half as much slows a collector
+  return std::clamp<std::size_t>(std::bit_floor(kAllInboxesBytes / std::max<std::size_t>(ranks, 1)),
+                                 PacketRing::kLeastDataBytes, PacketRing::kDataBytes);
+}
+
 struct Offsets {
   explicit Offsets(const MachineFacts& facts) {
     const auto ranks = static_cast<std::size_t>(facts.job.shape.ranks_on(facts.node));
@@ -26,7 +35,7 @@ struct Offsets {
     const bool ranks_spin = facts.cores != CoreSupply::kShort;
     rings = os::whole_pages(
         bulletins + BulletinMemory::bytes_for(ranks_spin ? static_cast<std::int32_t>(ranks) : 0));
-    end = rings + 2 * ranks * sizeof(PacketRing);
+    end = rings + 2 * ranks * PacketRing::footprint(ring_bytes_for(ranks));
   }
 
   std::size_t recoveries = sizeof(AgentBoard);
@@ -64,8 +73,8 @@ os::FileDescriptor Segment::create(const MachineFacts& facts) {
   for (std::int32_t index = 0; index < segment.rank_count(); ++index) {
     segment.board(index).phase.store(RankPhase::kStarting);
     segment.board(index).rejected_at.store(Time{});
-    segment.inbox(index).initialize();
-    segment.outbox(index).initialize();
+    segment.inbox(index).initialize(segment.ring_bytes());
+    segment.outbox(index).initialize(segment.ring_bytes());
   }
   segment.bulletins().initialize();
   return fd;
@@ -88,8 +97,9 @@ Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {
   std::byte* start = memory_.bytes().data();
   rank_count_ = facts().job.shape.ranks_on(facts().node);
   first_rank_ = facts().job.shape.first_rank(facts().node);
+  ring_bytes_ = ring_bytes_for(rank_count_);
   // A pool overflows only when its inbox is read, so a small pool's inbox is read sooner.
-  filling_bytes_ = std::min<std::uint64_t>(PacketRing::kDataBytes / 4, facts().job.pool_bytes / 16);
+  filling_bytes_ = std::min<std::uint64_t>(ring_bytes_ / 4, facts().job.pool_bytes / 16);
   recoveries_ = reinterpret_cast<std::atomic<std::uint32_t>*>(start + offsets.recoveries);
   delivered_by_agent_ = {reinterpret_cast<std::atomic<std::uint32_t>*>(start + offsets.delivered),
                          offsets.sources};
@@ -98,7 +108,7 @@ Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {
   boards_ = reinterpret_cast<RankBoard*>(start + offsets.boards);
   waiters_ = reinterpret_cast<std::atomic<std::uint64_t>*>(start + offsets.waiters);
   waiter_words_ = offsets.waiter_words;
-  rings_ = reinterpret_cast<PacketRing*>(start + offsets.rings);
+  rings_ = start + offsets.rings;
 }
 
 BulletinMemory Segment::bulletins() const {
@@ -128,9 +138,8 @@ std::optional<PacketRing::Reservation> Segment::reserve(std::int32_t index,
   constexpr std::uint32_t kNearOverflowBytes = 256 * kKiB;
   static_assert(kNearOverflowBytes >= 2 * kMaxPayload, "an empty ring must take any packet");
   RankBoard& owner = board(index);
-  const std::uint32_t usable_bytes = owner.nears_overflow.load(std::memory_order_relaxed)
-                                         ? kNearOverflowBytes
-                                         : PacketRing::kDataBytes;
+  const std::uint32_t usable_bytes =
+      owner.nears_overflow.load(std::memory_order_relaxed) ? kNearOverflowBytes : ring_bytes_;
   const auto try_to_reserve = [&] {
     const std::uint32_t filling_bytes = writers_hold_back(index) ? usable_bytes : filling_bytes_;
     while (true) {
@@ -179,7 +188,8 @@ bool Segment::make_void(const InboxSpot& place) const {
 bool Segment::is_quarantined(const InboxSpot& place) const {
   for (std::uint64_t slots = agent().quarantined.load(); slots != 0; slots &= slots - 1) {
     const std::optional<InboxSpot> voided = agent().voided[std::countr_zero(slots)].load();
-    if (voided && voided->index == place.index && voided->spot.overlaps(place.spot)) return true;
+    if (voided && voided->index == place.index && voided->spot.overlaps(place.spot, ring_bytes_))
+      return true;
   }
   return false;
 }

@@ -318,8 +318,10 @@ class Segment {
   BulletinMemory bulletins() const;
   MachineBoard& machine() const { return *machine_; }
   RankBoard& board(std::int32_t index) const { return boards_[index]; }
-  PacketRing& inbox(std::int32_t index) const { return rings_[2 * std::size_t(index)]; }
-  PacketRing& outbox(std::int32_t index) const { return rings_[2 * std::size_t(index) + 1]; }
+  // The inboxes lie side by side, so that a rank which writes to all needs few page tables.
+  PacketRing& inbox(std::int32_t index) const { return ring(index); }
+  PacketRing& outbox(std::int32_t index) const { return ring(rank_count_ + index); }
+  std::uint32_t ring_bytes() const { return ring_bytes_; }  // for the payloads of each
   // One bit for each rank, and a last one for the agent, that waits for room in this inbox. A
   // waiter sets its own bit, and the inbox's owner clears it; see RankBoard::inbox_has_waiters.
   std::span<std::atomic<std::uint64_t>> inbox_waiters(std::int32_t index) const {
@@ -328,7 +330,8 @@ class Segment {
   std::int32_t agent_index() const { return rank_count_; }
 
   std::uint32_t number_of(const PacketRing& ring) const {
-    return static_cast<std::uint32_t>(&ring - rings_) + 1;
+    const std::size_t offset = reinterpret_cast<const std::byte*>(&ring) - rings_;
+    return static_cast<std::uint32_t>(offset / kCacheLine) + 1;
   }
   // Whether a stray store has blocked this ring. The caller must not be writing to it.
   bool is_damaged(const PacketRing& ring) const;
@@ -360,6 +363,9 @@ class Segment {
   std::optional<PacketRing::Reservation> reserve(std::int32_t index,
                                                  std::optional<std::int32_t> writer,
                                                  std::size_t payload_bytes, auto announce) const;
+  PacketRing& ring(std::size_t place) const {
+    return *reinterpret_cast<PacketRing*>(rings_ + place * PacketRing::footprint(ring_bytes_));
+  }
   bool is_quarantined(const InboxSpot& place) const;
   Text& cause_from(std::int32_t writer) const {
     return writer == agent_index() ? machine().cause : board(writer).cause;
@@ -368,6 +374,7 @@ class Segment {
   os::Mapping memory_;
   std::int32_t rank_count_ = 0;
   RankId first_rank_ = 0;
+  std::uint32_t ring_bytes_ = 0;
   std::uint32_t filling_bytes_ = 0;
   std::atomic<std::uint32_t>* recoveries_ = nullptr;
   std::span<std::atomic<std::uint32_t>> delivered_by_agent_;
@@ -376,7 +383,7 @@ class Segment {
   RankBoard* boards_ = nullptr;
   std::atomic<std::uint64_t>* waiters_ = nullptr;
   std::size_t waiter_words_ = 0;
-  PacketRing* rings_ = nullptr;
+  std::byte* rings_ = nullptr;
 };
 
 }  // namespace sluice::shm

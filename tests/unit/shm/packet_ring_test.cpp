@@ -52,6 +52,44 @@ TEST_F(Ring, AVoidCellInFreshSharedMemoryIsNoPacket) {
   }
 }
 
+TEST_F(Ring, ASmallOneCarriesEveryLengthWithinItsFootprint) {
+  constexpr std::uint32_t kSize = PacketRing::kLeastDataBytes;
+  ring->initialize(kSize);
+  std::mt19937 random(1);
+  for (std::uint32_t sent = 0, taken = 0; sent < 5000;) {
+    while (put(1, sent, random() % (kMaxPayload + 1))) ++sent;
+    ASSERT_GT(sent, taken);
+    for (auto left = random() % 12; left > 0 && taken < sent; --left) {
+      ASSERT_EQ(take().sequence, taken++);
+    }
+    if (taken < sent) continue;
+    ring->rewind();
+    ASSERT_TRUE(put(1, sent++, kMaxPayload));
+  }
+  const ConstBytes beyond =
+      std::as_bytes(std::span(ring.get(), 1)).subspan(PacketRing::footprint(kSize));
+  EXPECT_EQ(std::ranges::count(beyond, std::byte{0}), beyond.size());
+}
+
+TEST_F(Ring, AStrayStoreToEitherCopyOfItsSizeIsFoundAndMisplacesNothing) {
+  const auto bytes_of = [](PacketRing& one) {
+    return std::as_writable_bytes(std::span(&one, 1)).first(4 * kCacheLine);
+  };
+  const auto smaller = std::make_unique<PacketRing>();
+  smaller->initialize(PacketRing::kLeastDataBytes);
+  int bytes_of_sizes = 0;
+  for (std::size_t at = 0; at < 4 * kCacheLine; ++at) {
+    ring = std::make_unique<PacketRing>();
+    ring->initialize();
+    if (bytes_of(*ring)[at] == bytes_of(*smaller)[at]) continue;
+    ++bytes_of_sizes;
+    bytes_of(*ring)[at] ^= std::byte{1};
+    EXPECT_TRUE(ring->is_damaged([] { return false; }));
+    EXPECT_FALSE(put(1, 0, 100) && ring->front());
+  }
+  EXPECT_GE(bytes_of_sizes, 8);
+}
+
 TEST_F(Ring, HoldsExactlyItsCellsOrItsBytesWhereverItsCountersStand) {
   for (const std::uint32_t origin : {0u, -1u, -500u, -1024u, (1u << 31) - 3}) {
     for (const std::size_t bytes : {0, 16, 17, 512, 1024, 65536}) {

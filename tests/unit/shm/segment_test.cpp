@@ -19,6 +19,18 @@ class SharedSegment : public testing::Test {
   RankBoard& board = segment.board(0);
 };
 
+TEST(WideSegment, KeepsAllInboxesInOneStretchThatDoesNotGrowWithTheRanks) {
+  for (const std::int32_t ranks : {96, 192, 700}) {
+    const Segment segment{Segment::create({.job = {.shape = {.ranks = ranks}}}).get()};
+    const auto place = [](const PacketRing& ring) {
+      return reinterpret_cast<std::uintptr_t>(&ring);
+    };
+    EXPECT_LE(place(segment.inbox(ranks - 1)) - place(segment.inbox(0)), 240 * kMiB);
+    const auto last = segment.outbox(ranks - 1).reserve(kMaxPayload, 0).value().payload;
+    EXPECT_LE(last.data() + segment.ring_bytes(), std::to_address(segment.bytes().end()));
+  }
+}
+
 TEST_F(SharedSegment, TheFirstCauseStands) {
   EXPECT_FALSE(segment.machine().has_failed());
   segment.declare_failure(1, "first");
