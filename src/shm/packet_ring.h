@@ -264,6 +264,7 @@ class PacketRing {
 
   // Empties the ring. Tests start the counters near their wrap-around.
   void start_counting_at(std::uint32_t cells, std::size_t bytes) {
+    initialize();
     set_counters({cells, static_cast<std::uint32_t>(bytes)});
     for (Cell& cell : cells_) cell.seal.store(cells & kStampMask);
   }

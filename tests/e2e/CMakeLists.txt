@@ -46,6 +46,7 @@ sluice_job_tests(wakeups WithoutTicks 2)
 sluice_job_tests(wakeups LostWakeups 1)
 if(NOT SLUICE_SANITIZE)
   sluice_job_tests(footprint Footprint 4)  # a sanitizer has threads and address space of its own
+  sluice_job_tests(growth WideMachine 16)
   sluice_job_tests(timesteps Scale ${whole_machine} 1000_nodes)
 endif()
 

@@ -6,6 +6,7 @@ namespace sluice::model {
 namespace {
 
 constexpr int kArrivalsPerTurn = 128;
+constexpr std::size_t kSendAreaBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -13,11 +14,19 @@ Host::Host(Cluster& cluster, NodeId self)
     : cluster_(cluster),
       self_(self),
       random_(self + 1),
+      memory_(
+          os::Mapping::private_memory(cluster.settings.job.shape.ranks_on(self) * kSendAreaBytes +
+                                      cluster.settings.job.pool_bytes)),
       machine_({.job = cluster.settings.job, .self = self, .credit = cluster.settings.credit},
                *this, *this, now()) {
   const JobShape& shape = cluster.settings.job.shape;
+  const std::size_t pool_bytes = cluster.settings.job.pool_bytes;
   for (RankId rank = shape.first_rank(self); rank < shape.first_rank(self + 1); ++rank) {
-    processes_.emplace_back(cluster.settings, *this, rank);
+    const std::size_t offset = (rank - shape.first_rank(self)) * kSendAreaBytes;
+    processes_.emplace_back(cluster.settings, *this, rank,
+                            rank == cluster.settings.collector()
+                                ? memory_.bytes().last(pool_bytes)
+                                : memory_.bytes().subspan(offset, kSendAreaBytes));
     machine_.on_rank_joined(rank);
   }
   wake();

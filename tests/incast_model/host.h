@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "os/mapping.h"
 #include "process.h"
 #include "protocol/agent/machine.h"
 
@@ -74,6 +75,7 @@ class Host final : private LocalRanks, private Wire {
   Packets packets_;
   std::uint64_t link_buffer_peak_ = 0;
   std::list<Arrival> arrivals_;
+  os::Mapping memory_;  // one for all of them, since Linux allows a process only 65,530
   std::list<Process> processes_;
   Machine machine_;
 };

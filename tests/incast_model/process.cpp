@@ -19,16 +19,15 @@ std::size_t footprint(std::size_t payload_bytes) { return sizeof(PacketHeader) +
 
 // An endpoint has a table entry for every rank, which 100,000 of them in one process cannot afford.
 // So a sender is told that the job has one rank, and that this is the collector.
-Process::Process(const Settings& settings, Host& host, RankId self)
+Process::Process(const Settings& settings, Host& host, RankId self, Bytes memory)
     : settings_(settings),
       host_(host),
       self_(self),
-      memory_(os::Mapping::private_memory(is_collector() ? settings.job.pool_bytes : 4 * kMiB)),
       endpoint_({.self = self,
                  .ranks = is_collector() ? settings.job.shape.ranks : 1,
                  .recovery = settings.job.recovery,
-                 .pool = is_collector() ? memory_.bytes() : Bytes(),
-                 .send_area = is_collector() ? Bytes() : memory_.bytes()},
+                 .pool = is_collector() ? memory : Bytes(),
+                 .send_area = is_collector() ? Bytes() : memory},
                 *this) {}
 
 void Process::send(Tag tag) {

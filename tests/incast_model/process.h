@@ -4,7 +4,6 @@
 
 #include <list>
 
-#include "os/mapping.h"
 #include "protocol/rank/endpoint.h"
 #include "settings.h"
 
@@ -19,7 +18,8 @@ struct Packet {
 
 class Process final : private Port {
  public:
-  Process(const Settings& settings, Host& host, RankId self);
+  // `memory` is the collector's pool, or holds a sender's copies.
+  Process(const Settings& settings, Host& host, RankId self, Bytes memory);
 
   void send(Tag tag);
   void collect(std::list<Pattern> receives);
@@ -60,7 +60,6 @@ class Process final : private Port {
   const Settings& settings_;
   Host& host_;
   const RankId self_;
-  os::Mapping memory_;  // the collector's pool, or a sender's copies
   std::list<SendRequest> sends_;
   std::optional<ReceiveRequest> receive_;
   Endpoint endpoint_;
