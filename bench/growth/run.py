@@ -83,7 +83,8 @@ def main() -> int:
         is_large = large.kept_kib > allowed * max(small.kept_kib, LEAST_KIB)
         flagged += is_slow or is_large
         print(f"{case:18}{small.ms:10.3f}{large.ms:10.3f}{large.ms / small.ms:7.1f}{allowed:8.1f}"
-              f"{small.kept_kib:9.0f}{large.kept_kib:9.0f}{'  TIME' * is_slow}{'  MEMORY' * is_large}")
+              f"{small.kept_kib:9.0f}{large.kept_kib:9.0f}"
+              f"{'  TIME' * is_slow}{'  MEMORY' * is_large}")
     return 1 if flagged else 0
 
 
