@@ -7,7 +7,7 @@ several programs in turn, a later one would now and then fail or hang in `MPI_In
 
 **Cause.** A PMIx server lets a task connect again, and nothing noticed that it had done so before. The second start used the first one's keys.
 
-**Fix.** A task's first program makes a file in the launcher's folder (`rank/hosted/pmix_claim.h`). A later one finds it, and is refused before
+**Fix.** A task's first program makes a file in the launcher's folder (`pmi/pmix_claim.h`). A later one finds it, and is refused before
 it calls the launcher. Without such a folder, a tool is still known by the rank among its ancestors, but [a script's second program is not](second-program-without-a-pmix-folder.md).
 
 **Test.** `test_the_tools_of_ranks_are_refused_and_the_job_goes_on` and the two after it in `tests/launch/pmix.py`, under `mpirun` and `srun --mpi=pmix`.

@@ -7,7 +7,7 @@ with "calling this machine's agent: Connection refused".
 
 **Cause.** The first program has nowhere to leave its claim.
 
-**Fix.** The claim is also left with the task's scripts above the program, as a number in their limit on file locks, which Linux ignores (`rank/hosted/pmix_claim.cpp`). So it
+**Fix.** The claim is also left with the task's scripts above the program, as a number in their limit on file locks, which Linux ignores (`pmi/pmix_claim.cpp`). So it
 outlives the program and goes with the task.
 
 **Still open** if each program has a PID namespace of its own and no folder. It then shares nothing with its task but the standard streams. In a folder such as `/tmp` nobody would remove a claim, and

@@ -40,7 +40,7 @@ using Body = std::function<Ending(const RunOptions&, Console&, RankSessions&)>;
   // A machine that is started afresh must not rejoin while its old ranks are in their grace.
   const bool may_rejoin = options.join && options.restarts > 0;
   RankSessions sessions(
-      options.job.shape.ranks, options.grace,
+      options,
       may_rejoin ? fmt::format("sluice-sweeper/{}/{}", options.job_id, options.join->self) : "");
   Console console;
   Ending ending;

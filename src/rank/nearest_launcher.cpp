@@ -7,7 +7,7 @@
 #include "os/process_state.h"
 #include "pmi/client.h"
 #include "pmi/meeting.h"
-#include "rank/hosted/pmix_launcher.h"
+#include "pmi/pmix_launcher.h"
 #include "shm/segment.h"
 
 namespace sluice {

@@ -19,13 +19,16 @@ set_target_properties(late_exit PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BI
 
 file(GLOB suites CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */test_*.py)
 # Each of these mostly waits, so they are tests of their own.
-list(FILTER suites EXCLUDE REGEX "test_(silence_limit|misjudged|restarts|join_restarts|ssh).py$")
+list(FILTER suites EXCLUDE REGEX "test_(silence_limit|misjudged|restarts|join_restarts|edges|ssh).py$")
 sluice_job_tests(signals/misjudged Misjudged 1)
 sluice_job_tests(failures/silence_limit SilenceLimit 1)
 sluice_job_tests(restarts/restarts Losses 1)
 sluice_job_tests(restarts/restarts Rules 1)
 sluice_job_tests(restarts/join_restarts Losses 1)
 sluice_job_tests(restarts/join_restarts Rules 1)
+sluice_job_tests(restarts/edges OverSsh 1)
+sluice_job_tests(restarts/edges UnderJoin 1)
+sluice_job_tests(restarts/edges OnOneHost 1)
 sluice_job_tests(hosts/ssh Starting 1)
 sluice_job_tests(hosts/ssh Running 1)
 foreach(suite ${suites})

@@ -374,6 +374,28 @@ class Arriving(Hosted):
         wait_until(lambda: not self.processes(), "the sentinels to end")
         self.assertNotIn("sluice:", run.err)
 
+    def test_a_sentinel_that_misses_an_execv_sees_no_failed_start(self):
+        until = "until [ -e {} ]; do sleep 0.02; done".format
+        run = self.start_with("exec PROGRAM stop-and-exec PROGRAM return 5",
+                              f"{until('go')}; exec PROGRAM system-at-the-end '{until('saved')}'", "aa")
+
+        def stopped():
+            return [pid for pid in self.processes() if processes.status(pid).get("State", " ")[0] == "T"]
+
+        program, = wait_until(stopped, "rank 1")
+        sentinel = wait_until(lambda: [pid for pid, name in self.processes().items()
+                                       if name == "sluice-sentinel"], "its sentinel")
+        processes.send_signal(sentinel, signal.SIGSTOP)
+        processes.send_signal([program], signal.SIGCONT)
+        (self.directory / "go").touch()
+        wait_until(lambda: not program.is_still_its_own(), "rank 1 to end")
+        processes.send_signal(sentinel, signal.SIGCONT)
+        time.sleep(2)
+        (self.directory / "saved").touch()
+        self.assertEqual(run.code, 5)
+        self.assertNotIn("sluice:", run.err)
+        wait_until(lambda: not self.processes(), "the sentinels to end")
+
     def test_a_stopped_rank_ends_the_job(self):
         runs = [self.start_with("export STOP_BEFORE_INIT=1", form) for form in self.FORMS]
         self.assert_all_end_in_time(runs, "rank 1 has been stopped")

@@ -14,7 +14,7 @@ namespace sluice {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Blame, kind, machine)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFailure, declared_by, exit_code, cause, blame)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, kind, exit_code, cause, blame)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, kind, exit_code, cause, blame, declared_by)
 
 namespace launch {
 

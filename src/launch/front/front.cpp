@@ -41,7 +41,8 @@ Front::Front(const RunOptions& options, Console& console, RankSessions& sessions
                       if (!coordinator_.is_over()) starter_->on_first_call(keeper);
                     },
                     [this](KeeperId keeper) { return coordinator_.on_heard(keeper, os::now()); },
-                    std::bind_front(&Front::on_word, this)}),
+                    std::bind_front(&Front::on_word, this),
+                    std::bind_front(&Coordinator::on_line_closed, &coordinator_)}),
       whereabouts_(options.keepers()) {
   streams_.emplace(options, console, loop_,
                    messages_ ? std::move(messages_->reader) : os::FileDescriptor());

@@ -75,7 +75,10 @@ void Switchboard::on_frame(Door::Caller caller, const Message& frame) {
 }
 
 void Switchboard::on_closed(Door::Caller caller) {
-  if (const auto keeper = keeper_of_.extract(caller)) lines_[keeper.mapped()].detach();
+  const auto keeper = keeper_of_.extract(caller);
+  if (!keeper) return;
+  lines_[keeper.mapped()].detach();
+  handlers_.on_closed(keeper.mapped());
 }
 
 }  // namespace sluice::launch

@@ -21,6 +21,7 @@ class Switchboard {
     std::function<void(KeeperId)> on_first_call;
     std::function<bool(KeeperId)> on_heard;  // returns whether to renew its lease
     std::function<void(KeeperId, Word, const Message& body)> on_word;
+    std::function<void(KeeperId)> on_closed;  // it may call again
   };
   Switchboard(os::EventLoop& loop, FrontDoor door, KeeperId keepers, Handlers handlers);
 

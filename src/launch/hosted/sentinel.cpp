@@ -17,6 +17,7 @@
 #include "os/process_state.h"
 #include "os/process_tree.h"
 #include "pmi/meeting.h"
+#include "pmi/pmix_claim.h"
 #include "pmi/speaker.h"
 
 namespace sluice::launch {
@@ -57,10 +58,6 @@ bool is_being_ended() {
   sigpending(&pending);
   return sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGINT) == 1;
 }
-
-// A PMI-1 launcher hangs up when another program of this task has come through MPI_Init, or at the
-// latest through MPI_Finalize.
-bool has_task_had_its_job() { return os::wait_for_input(pmi::kLentLauncherSocket, os::now()); }
 
 // No agent may have come so far as to remove the report of an earlier job.
 void withdraw_earlier_report(FileTime written_before = FileTime::max()) {
@@ -130,6 +127,9 @@ class Sentinel {
     const int status = program_.known_status();
     if (!has_called_launcher_) {
       if (status == 0) return;
+      // While we had no turn, it may have become another program and have run the whole job.
+      if (!is_wrapped && WIFEXITED(status) && has_task_had_its_job())
+        return withdraw_earlier_report(began_);
       if (is_wrapped) {
         // Whether or not the wrapper forgives it, a job that this task has yet to join has not
         // succeeded. It may do so while we are slow, and then its report must stay.
@@ -140,6 +140,13 @@ class Sentinel {
     if (is_being_ended()) return withdraw_earlier_report();
     end_job(status == 0 ? "ended" : os::describe_exit(status),
             status == 0 ? kExitFailure : os::exit_code_of(status));
+  }
+
+  // A PMI-1 launcher hangs up when another program of this task has come through MPI_Init, or at
+  // the latest through MPI_Finalize.
+  bool has_task_had_its_job() const {
+    return speaks_pmi_ ? os::wait_for_input(pmi::kLentLauncherSocket, os::now())
+                       : is_pmix_task_claimed();
   }
 
   bool is_end_of_task(int status) const {

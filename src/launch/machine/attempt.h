@@ -35,9 +35,10 @@ class Attempt {
   std::optional<Outcome> advance(Time now);
   Time deadline() const;
   bool has_agent_ended() const { return has_agent_ended_; }
-  bool has_failed() const { return outcome_.kind == Outcome::Kind::kFailed; }
+  bool has_finished() const { return has_agent_ended_ && !has_failed(); }
 
  private:
+  bool has_failed() const { return outcome_.kind == Outcome::Kind::kFailed; }
   void on_frame(const Message& frame);
   void note_failure(const JobFailure& failure);
   void blame_agent(const std::string& what);

@@ -91,7 +91,9 @@ class Keeper {
 
   void write_report_for_lost_front() const try {
     if (final_report_.empty() || is_stream(options_.report_path)) return;
-    write_report(std::filesystem::path(options_.directory) / options_.report_path, final_report_);
+    const auto path = std::filesystem::path(options_.directory) / options_.report_path;
+    // The front may have given us up, and have written the report that goes with its exit code.
+    if (!tells_of_failure(path)) write_report(path, final_report_);
   } catch (const LaunchError&) {
     // The path may be meant for the front's host, and nobody is left to tell.
   }
@@ -100,7 +102,7 @@ class Keeper {
     options_ = std::move(options);
     watchers_.emplace(options_.job_id, loop_);
     if (is_remote_) {
-      sessions_ = &own_sessions_.emplace(options_.job.shape.ranks, options_.grace);
+      sessions_ = &own_sessions_.emplace(options_);
       for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
         output_.at(stream - STDOUT_FILENO).emplace(loop_, stream, divert(stream)).start(line());
       }

@@ -109,8 +109,8 @@ class KeptAgent {
 void become_kept_agent(const RunOptions& options, AgentSetup setup, Console& console,
                        RankSessions& sessions, os::FileDescriptor to_keeper) try {
   prctl(PR_SET_NAME, "sluice-agent");
-  close_keepers_descriptors(
-      {to_keeper.get(), setup.listener.get(), console.intake(), sessions.lifeline()});
+  close_keepers_descriptors({to_keeper.get(), setup.listener.get(), console.intake(),
+                             sessions.lifeline(), sessions.tethers_end()});
   std::vector<Program> programs;
   KeptAgent agent(setup.self, std::move(to_keeper));
   try {

@@ -106,9 +106,17 @@ Outcome NodeSupervisor::run() {
   return conclude();
 }
 
+// Until they are up, a machine that is cut off takes minutes to fail. Without a front no lease
+// would end its ranks before the others restart.
+bool NodeSupervisor::awaits_links() {
+  const Machine* machine = service_->machine();
+  return launch_.options.restarts > 0 && !launch_.options.has_front() && machine &&
+         !machine->has_all_links();
+}
+
 // Returns when to call it again.
 Time NodeSupervisor::start_ranks() {
-  if (next_rank_ == end_rank_ || failed_) return kNever;
+  if (next_rank_ == end_rank_ || failed_ || awaits_links()) return kNever;
   try {
     const Time slice_end = os::now() + kSpawnSlice;
     do {
@@ -160,9 +168,12 @@ bool NodeSupervisor::start_next_rank() {
   // Only from within our session does it read a terminal under the shell's job control.
   inheritance.shares_our_session =
       !gives_sessions_ || (streams.has_input && tcgetsid(STDIN_FILENO) >= 0);
+  const os::FileDescriptor tether = launch_.sessions.make_tether();
+  if (tether) inheritance.descriptors.push_back(tether.get());
   const pid_t child = spawn_rank(program_of(launch_, next_rank_), streams, inheritance,
                                  exec_errors_[next_rank_ - first_rank_]);
   if (!inheritance.shares_our_session) launch_.sessions.add(next_rank_, child);
+  if (tether) RankSessions::tie(tether, inheritance.shares_our_session ? child : -child);
   service_->on_rank_started(next_rank_, child);
   running_[child] = next_rank_++;
   return true;

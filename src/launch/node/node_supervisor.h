@@ -69,6 +69,7 @@ class NodeSupervisor {
   std::optional<StatusService>& status_service() { return status_service_; }
 
  private:
+  bool awaits_links();
   Time start_ranks();
   RankStreams open_streams();
   bool start_next_rank();

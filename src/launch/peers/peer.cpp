@@ -43,6 +43,7 @@ Ending Peer::run() {
 
 void Peer::turn() {
   const Time now = os::now();
+  loop_.run_once(now);  // if we were stopped, the agent may have ended meanwhile
   signals_->poll();
   if (attempt_) advance_attempt(now);
   if (!own_end_) regrouping_.advance(os::now());
@@ -76,6 +77,15 @@ void Peer::begin_attempt(NodeId machine) {
         "the spare that was to be machine 0 has another input; give every machine the same file"));
   }
   for (const int signal : std::exchange(signals_for_next_attempt_, {})) attempt_->pass_on(signal);
+}
+
+// Once the ranks have finished, the other machines may have left with that result.
+void Peer::fail_attempt(const JobFailure& failure) {
+  if (!attempt_->has_finished()) attempt_->declare(failure);
+}
+
+void Peer::kill_attempt() {
+  attempt_->kill_within(attempt_->has_finished() ? kFarewellLimit : Duration{});
 }
 
 void Peer::advance_attempt(Time now) {

@@ -32,8 +32,8 @@ class Peer : private Regrouping::Port {
   Ending conclude();
 
   void begin_attempt(NodeId machine) override;
-  void fail_attempt(const JobFailure& failure) override { attempt_->declare(failure); }
-  void kill_attempt() override { attempt_->kill_within({}); }
+  void fail_attempt(const JobFailure& failure) override;
+  void kill_attempt() override;
   std::string random_name() override { return random_text(); }
 
   RunOptions options_;

@@ -1,5 +1,6 @@
 #include "launch/process/rank_sessions.h"
 
+#include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -8,7 +9,6 @@
 #include <thread>
 
 #include "launch/net/sockets.h"
-#include "launch/process/pipe.h"
 #include "launch/process/signals.h"
 #include "os/clock.h"
 #include "os/close_range.h"
@@ -49,8 +49,10 @@ os::FileDescriptor take_name(const std::string& name, Duration patience) {
 
 }  // namespace
 
-RankSessions::RankSessions(std::int32_t ranks, Duration grace, const std::string& name)
-    : groups_(ranks) {
+RankSessions::RankSessions(const RunOptions& options, const std::string& name)
+    : groups_(options.job.shape.ranks) {
+  const Duration grace = options.grace;
+  if (options.restarts > 0) tether_.emplace();
   const os::FileDescriptor socket =
       take_name(name, kTimeToNotice + grace + std::chrono::seconds(2));
   kill_all_at(kNever);
@@ -65,7 +67,8 @@ void RankSessions::become_sweeper(int lifeline, int name, Duration grace) {
   setsid();
   prctl(PR_SET_NAME, "sluice-sweeper");
   dup2(lifeline, STDIN_FILENO);
-  os::close_from(dup2(name, STDOUT_FILENO) < 0 ? STDOUT_FILENO : STDERR_FILENO);
+  tether_ ? dup2(tether_->writer.get(), STDOUT_FILENO) : close(STDOUT_FILENO);
+  os::close_from(dup2(name, STDERR_FILENO) < 0 ? STDERR_FILENO : STDERR_FILENO + 1);
   while (!os::wait_for_input(STDIN_FILENO, os::now() + std::chrono::seconds(1))) {
     if (os::now() < deadline_[0].load()) continue;
     forget_the_empty();
@@ -127,6 +130,21 @@ void RankSessions::signal_all(int signal) const {
   for (const Group& group : own_) {
     if (const pid_t id = group.id) kill(-id, signal);
   }
+}
+
+// Opened anew, since an open file has only one owner.
+os::FileDescriptor RankSessions::make_tether() const {
+  if (!tether_) return {};
+  const std::string path = fmt::format("/proc/self/fd/{}", tethers_end());
+  return os::FileDescriptor(
+      os::checked(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "opening a pipe"));
+}
+
+// The pipe's only event is that its last writer has gone.
+void RankSessions::tie(const os::FileDescriptor& tether, pid_t owner) {
+  fcntl(tether.get(), F_SETOWN, owner);
+  fcntl(tether.get(), F_SETSIG, SIGKILL);
+  fcntl(tether.get(), F_SETFL, O_NONBLOCK | O_ASYNC);
 }
 
 void RankSessions::dismiss_sweeper() const {

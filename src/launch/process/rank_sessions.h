@@ -11,7 +11,9 @@
 #include <string>
 
 #include "base/types.h"
+#include "launch/process/pipe.h"
 #include "launch/process/shared_array.h"
+#include "launch/run_options.h"
 
 namespace sluice::launch {
 
@@ -21,7 +23,7 @@ namespace sluice::launch {
 class RankSessions {
  public:
   // A sweeper may have a name. This then first waits for an earlier one of that name to finish.
-  RankSessions(std::int32_t ranks, Duration grace, const std::string& name = "");
+  RankSessions(const RunOptions& options, const std::string& name = "");
 
   // For the parent of these ranks. From now on Ctrl-Z stops them along with it, and
   // Ctrl-\ ends them. The calls below are about these ranks alone.
@@ -36,7 +38,13 @@ class RankSessions {
 
   // From then on the sweeper kills every rank, unless a later call comes first.
   void kill_all_at(Time deadline) { deadline_[0] = deadline; }
+  // Nobody would keep to that deadline if the sweeper and the keeper were killed. The kernel then
+  // kills `owner`, even a stopped one, if it has inherited such a tether. A group is given as -id.
+  // Only a job with restarts has tethers.
+  os::FileDescriptor make_tether() const;
+  static void tie(const os::FileDescriptor& tether, pid_t owner);
   int lifeline() const { return lifeline_.get(); }
+  int tethers_end() const { return tether_ ? tether_->reader.get() : -1; }
   pid_t sweeper() const { return sweeper_; }
   // Last of all, when no rank is left.
   void dismiss_sweeper() const;
@@ -53,6 +61,7 @@ class RankSessions {
   std::span<Group> own_ = groups_;
   SharedArray<std::atomic<Time>> deadline_{1};
   os::FileDescriptor lifeline_;
+  std::optional<Pipe> tether_;  // never written to
   pid_t sweeper_ = 0;
 };
 

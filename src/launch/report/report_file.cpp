@@ -166,6 +166,12 @@ void withdraw_report_of_success(const std::string& path) try {
   // There is no report, or it is not ours to remove.
 }
 
+bool tells_of_failure(const std::string& path) try {
+  return Json::parse(std::ifstream(path)).at("exit_code").get<int>() != 0;
+} catch (const Json::exception&) {
+  return false;
+}
+
 void write_report(const std::string& path, std::string_view json) try {
   const Destination destination = find_destination(path);
   if (!destination.is_stream) return Draft(destination.path).publish(json);

@@ -23,6 +23,8 @@ void claim_report_path(const std::string& path, const JobSettings& job);
 // The same for a job that has failed too early for that, unless the file tells of a failure
 // already.
 void withdraw_report_of_success(const std::string& path);
+// False if the file is missing, or only keeps the place of a running job's report.
+bool tells_of_failure(const std::string& path);
 void write_report(const std::string& path, std::string_view json);
 
 // The exit code can change after the report was made. These two make the report agree with it. An

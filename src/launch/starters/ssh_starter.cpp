@@ -5,17 +5,18 @@
 #include <filesystem>
 #include <iostream>
 #include <iterator>
+#include <set>
 #include <sstream>
 
 #include "launch/net/interfaces.h"
 #include "launch/starters/commands.h"
 #include "launch/starters/starter.h"
+#include "os/clock.h"
 #include "os/exit_status.h"
 
 namespace sluice::launch {
 namespace {
 
-// Logins that have not led to a call yet.
 constexpr std::size_t kMostLogins = 32;
 
 std::vector<std::string> login_command() {
@@ -47,7 +48,7 @@ class SshStarter : public Starter {
 
   // From here on the job does not depend on that ssh.
   void on_first_call(KeeperId keeper) override {
-    std::erase_if(logins_, [keeper](const auto& login) { return login.second == keeper; });
+    awaited_.erase(keeper);
     log_in_to_more();
   }
 
@@ -55,6 +56,8 @@ class SshStarter : public Starter {
     commands_.on_exited(child.pid);
     const auto login = logins_.extract(child.pid);
     if (!login || coordinator.is_over()) return;
+    if (awaited_.erase(login.mapped()) == 0)
+      return coordinator.on_login_ended(login.mapped(), os::now());
     coordinator.on_gone(login.mapped(),
                         fmt::format("{} {}", child.name, os::describe_exit(child.wait_status)));
     log_in_to_more();
@@ -65,7 +68,7 @@ class SshStarter : public Starter {
  private:
   void log_in_to_more() {
     for (KeeperId& next = invitation_.keeper;
-         next < std::ssize(hosts_) && logins_.size() < kMostLogins; ++next) {
+         next < std::ssize(hosts_) && awaited_.size() < kMostLogins; ++next) {
       std::vector<std::string> command{own_program_, kKeeperCommand};
       if (!is_name_of_this_host(hosts_[next])) {
         command = login_command();
@@ -73,6 +76,7 @@ class SshStarter : public Starter {
                        {hosts_[next], quoted_for_shell(own_program_), kKeeperCommand});
       }
       logins_[commands_.start(command, Message(invitation_).dump() + "\n")] = next;
+      awaited_.insert(next);
     }
   }
 
@@ -81,6 +85,7 @@ class SshStarter : public Starter {
   Invitation invitation_;  // for the next host
   Commands commands_;
   std::map<pid_t, KeeperId> logins_;
+  std::set<KeeperId> awaited_;  // logins that have not led to a call yet
 };
 
 }  // namespace

@@ -46,6 +46,7 @@ bool Coordinator::on_heard(KeeperId keeper, Time now) {
     if (now - heard.stirred_at < kPulseInterval / 2) return false;
   }
   heard.heard_at = now;
+  heard.is_line_closed = false;
   if (calls_due_by_ == kNever) calls_due_by_ = now + config_.start_timeout;
   return heard.state != State::kBusy || heard.machine.has_value();
 }
@@ -109,8 +110,9 @@ void Coordinator::note_failure(const JobFailure& failure) {
   has_had_sigterm_ |= failure.blame.kind == Blame::Kind::kSigterm;
   if (outcome_.kind == Outcome::Kind::kFailed) return;
   outcome_.merge(Outcome::of(failure));
-  is_blame_certain_ =
-      failure.declared_by == kDeclaredByLauncher || failure.declared_by == failure.blame.machine;
+  was_away_.clear();
+  for (const Keeper& keeper : keepers_)
+    was_away_.push_back(keeper.away_at + config_.silence_limit.deadline() >= last_awake_);
   port_.raise_alarm(failure);
 }
 
@@ -148,10 +150,18 @@ void Coordinator::advance(Time now) {
 void Coordinator::judge_silences(Time now) {
   const SilenceLimit limit = config_.silence_limit;
   Duration shortest = Duration::max();
-  for (const KeeperId id : roster_) shortest = std::min(shortest, now - keepers_[id].heard_at);
+  bool has_any_died = false;
+  for (const KeeperId id : roster_) {
+    const Keeper& keeper = keepers_[id];
+    shortest = std::min(shortest, now - keeper.heard_at);
+    has_any_died |= keeper.is_line_closed && keeper.login_ended_at + kFresh > keeper.heard_at;
+  }
+  for (Keeper& keeper : keepers_) {
+    if (now - keeper.heard_at > limit.chosen) keeper.away_at = now;
+  }
   const bool is_ours_to_judge =
       has_any_ended_ || outcome_.kind == Outcome::Kind::kFailed || config_.machines == 1 ||
-      shortest > longest_separation(limit) ||
+      shortest > (has_any_died ? limit.deadline() : longest_separation(limit)) ||
       (now - last_heard_any_ <= kFresh &&
        (now - began_ < config_.start_timeout || shortest > limit.deadline()));
   if (!is_ours_to_judge) {
@@ -202,8 +212,9 @@ void Coordinator::end_attempt() {
   judge_terminations();
   const bool is_loss_known = !losses_.empty() && losses_.back().attempt == attempts_ - 1;
   if (outcome_.blame.kind == Blame::Kind::kMachine && !is_loss_known) {
-    const NodeId blamed = outcome_.blame.machine;
-    if (is_blame_certain_ || was_ever_lost(roster_[blamed], losses_)) suspect_ = blamed;
+    const NodeId blamed = machine_to_blame(outcome_, roster_, was_away_);
+    if (blamed != outcome_.blame.machine) port_.say(name_of(blamed) + " was the one cut off");
+    if (outcome_.is_blame_certain() || was_ever_lost(roster_[blamed], losses_)) suspect_ = blamed;
     note_loss(blamed);
   }
   is_over_ = outcome_.kind != Outcome::Kind::kFailed || !may_restart_;

@@ -45,6 +45,9 @@ class Coordinator {
   void on_ended(KeeperId keeper, const Outcome& outcome);
   // It has had SIGTERM itself. Unless all have, or the front has, its host is shutting down.
   void on_terminated(KeeperId keeper, Time now);
+  // A fault of the network can cause either of these. Both at once, and then silence, are a death.
+  void on_line_closed(KeeperId keeper) { keepers_.at(keeper).is_line_closed = true; }
+  void on_login_ended(KeeperId keeper, Time now) { keepers_.at(keeper).login_ended_at = now; }
   // It will never be heard again.
   void on_gone(KeeperId keeper, const std::string& why);
 
@@ -69,7 +72,10 @@ class Coordinator {
   struct Keeper {
     State state = State::kAwaited;
     Time heard_at{};
-    Time stirred_at{};  // its first sign of life after a silence
+    Time stirred_at{};           // its first sign of life after a silence
+    Time away_at = Time::min();  // when it had last been silent for the silence limit
+    Time login_ended_at = Time::min();
+    bool is_line_closed = false;
     std::optional<NodeId> machine;
     std::optional<std::string> why_gone;
     bool is_terminated = false;
@@ -107,8 +113,7 @@ class Coordinator {
   Time began_{};
   Outcome outcome_;
   bool has_any_ended_ = false;
-  bool is_blame_certain_ =
-      false;  // one machine that blames another may be the one that was cut off
+  std::vector<bool> was_away_;  // by keeper, when it failed
   bool has_had_sigterm_ = false;
   std::optional<NodeId> suspect_;
 };

@@ -29,7 +29,12 @@ struct Outcome {
   static Outcome of(const JobFailure& failure) {
     const bool has_lost_a_machine = failure.blame.kind == Blame::Kind::kMachine;
     return {Kind::kFailed, has_lost_a_machine ? kExitLostMachine : failure.exit_code, failure.cause,
-            failure.blame};
+            failure.blame, failure.declared_by};
+  }
+
+  // One machine that blames another may be the one that was cut off.
+  bool is_blame_certain() const {
+    return declared_by == kDeclaredByLauncher || declared_by == blame.machine;
   }
 
   // The first of the gravest stands, since the rest often follow from it. Only a failure replaces
@@ -44,6 +49,7 @@ struct Outcome {
   std::int32_t exit_code = 0;
   std::string cause;  // unless it has finished
   Blame blame{};
+  NodeId declared_by = kDeclaredByLauncher;
 };
 
 }  // namespace sluice

@@ -54,7 +54,10 @@ bool Regrouping::lacks_plan(KeeperId keeper) const {
 }
 
 void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
-  peers_.at(other.keeper) = {other, now};
+  Peer& peer = peers_.at(other.keeper);
+  if (peer.standing && now - peer.heard_at > config_.silence_limit.chosen) peer.away_at = now;
+  peer.standing = other;
+  peer.heard_at = now;
   // Of two plans with one number, at most one gets to run.
   const bool has_won =
       other.attempt == own_.attempt && other.have_all_accepted && other.seed != own_.seed;
@@ -67,7 +70,8 @@ void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
   take_news(other.news, other.outcome, now);
   // Our agent may still be waiting for its links, and then has no other way to hear of it.
   if (has_ranks_ && other.outcome.kind == Outcome::Kind::kFailed) {
-    port_.fail_attempt({0, other.outcome.exit_code, other.outcome.cause, other.outcome.blame});
+    port_.fail_attempt({other.outcome.declared_by, other.outcome.exit_code, other.outcome.cause,
+                        other.outcome.blame});
   }
 }
 
@@ -164,6 +168,13 @@ Duration Regrouping::time_for_old_ranks(bool is_only_the_suspect_missing) const 
          config_.grace + kTimeToKill;
 }
 
+NodeId Regrouping::find_suspect() const {
+  std::vector<bool> was_away;
+  for (const Peer& peer : peers_)
+    was_away.push_back(peer.away_at + config_.silence_limit.deadline() >= quiet_since_);
+  return machine_to_blame(own_.outcome, plan_.roster, was_away);
+}
+
 void Regrouping::propose(Time now) {
   for (std::size_t machine = 0; machine < plan_.tickets.size(); ++machine) {
     const Standing* standing = fresh_standing(plan_.roster[machine], now);
@@ -177,7 +188,7 @@ void Regrouping::propose(Time now) {
   }
   // If others are missing, one of those may have blamed a sound machine.
   const std::vector<NodeId> missing = missing_machines(now);
-  const NodeId suspect = own_.outcome.blame.machine;
+  const NodeId suspect = missing.empty() ? find_suspect() : own_.outcome.blame.machine;
   const bool has_suspect = own_.outcome.blame.kind == Blame::Kind::kMachine &&
                            (missing.empty() || missing == std::vector{suspect});
   // So may one whose cut has healed.

@@ -93,11 +93,13 @@ class Regrouping {
   struct Peer {
     std::optional<Standing> standing;
     Time heard_at{};
+    Time away_at = Time::min();  // when it had last been silent for the silence limit
   };
 
   const Standing* fresh_standing(KeeperId keeper, Time now) const;
   bool do_all_machines(Time now, bool (*condition)(const Standing&)) const;
   Duration time_for_old_ranks(bool is_only_the_suspect_missing) const;
+  NodeId find_suspect() const;
   void take_news(Standing::News news, const Outcome& outcome, Time now);
   void note_own_outcome(const Outcome& outcome, Time now);
   void adopt(const Plan& plan, Time now);

@@ -4,6 +4,17 @@
 
 namespace sluice {
 
+NodeId machine_to_blame(const Outcome& failure, const std::vector<KeeperId>& roster,
+                        const std::vector<bool>& was_away) {
+  const bool were_most_away = 2 * std::ranges::count(was_away, true) > std::ssize(was_away);
+  const auto was_cut_off = [&](NodeId machine) {
+    return was_away[roster.at(machine)] != were_most_away;
+  };
+  const bool is_accuser_lost = !failure.is_blame_certain() && was_cut_off(failure.declared_by) &&
+                               !was_cut_off(failure.blame.machine);
+  return is_accuser_lost ? failure.declared_by : failure.blame.machine;
+}
+
 std::optional<std::vector<KeeperId>> next_roster(std::vector<KeeperId> roster,
                                                  const std::vector<bool>& is_available,
                                                  const std::vector<Loss>& losses,

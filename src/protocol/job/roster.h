@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/types.h"
+#include "protocol/job/outcome.h"
 
 namespace sluice {
 
@@ -21,6 +21,12 @@ struct Loss {
 inline bool was_ever_lost(KeeperId keeper, const std::vector<Loss>& losses) {
   return std::ranges::count(losses, keeper, &Loss::keeper) > 0;
 }
+
+// For a failure that is laid to a machine, when all machines are back. After a cut each side has
+// blamed the other, and the lost machine is the one on the smaller side. `was_away` says which
+// keepers the caller could not hear at that time; in a tie its own side stands.
+NodeId machine_to_blame(const Outcome& failure, const std::vector<KeeperId>& roster,
+                        const std::vector<bool>& was_away);
 
 // Survivors keep their places, and so their local files. Spares fill the gaps, and one that was
 // never lost also replaces the suspect of the last failure. Nothing if there are too few.

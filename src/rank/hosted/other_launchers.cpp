@@ -14,10 +14,10 @@
 #include "pmi/mapping.h"
 #include "pmi/meeting.h"
 #include "pmi/placement.h"
+#include "pmi/pmix_claim.h"
+#include "pmi/pmix_launcher.h"
 #include "rank/hosted/death_notice.h"
 #include "rank/hosted/helper_processes.h"
-#include "rank/hosted/pmix_claim.h"
-#include "rank/hosted/pmix_launcher.h"
 #include "rank/hosted/sentinel_line.h"
 #include "rank/output_streams.h"
 

@@ -10,10 +10,10 @@
 #include "os/kept_descriptor.h"
 #include "os/local_socket.h"
 #include "pmi/meeting.h"
+#include "pmi/pmix_claim.h"
+#include "pmi/pmix_launcher.h"
 #include "rank/hosted/helper_processes.h"
 #include "rank/hosted/linkage.h"
-#include "rank/hosted/pmix_claim.h"
-#include "rank/hosted/pmix_launcher.h"
 #include "rank/nearest_launcher.h"
 #include "rank/output_streams.h"
 

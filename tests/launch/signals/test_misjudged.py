@@ -7,10 +7,7 @@ import socket
 import sys
 import time
 
-import hosted
-import hydra
-import processes
-from harness import subject, wait_until
+from harness import LaunchTest, subject, wait_until
 from nested import CONTAINER
 from open_bug import open_bug
 
@@ -19,7 +16,7 @@ def until(file):
     return f"until [ -e {file} ]; do sleep 0.02; done"
 
 
-class Misjudged(hydra.HydraTest):
+class Misjudged(LaunchTest):
     def tearDown(self):
         self.kill_what_is_left()
         super().tearDown()
@@ -61,24 +58,3 @@ class Misjudged(hydra.HydraTest):
         run.wait_ready(1)
         os.kill(run.pid, signal.SIGTERM)
         self.assertEqual((run.code, len(run.lines("checkpoint "))), (0, 1), run.err)
-
-    @open_bug("sentinel-outlives-exec", "while the job was starting")
-    def test_a_sentinel_that_misses_an_execv_sees_no_failed_start(self):
-        script = (f"[ $PMI_RANK = 1 ] && exec {subject()} stop-and-exec {subject()} return 5; "
-                  f"{until('go')}; exec {subject()} system-at-the-end '{until('saved')}'")
-        run = self.launch("aa", "sh", "-c", script, env=hosted.LIBRARY)
-
-        def stopped():
-            return [pid for pid in self.processes() if processes.status(pid).get("State", " ")[0] == "T"]
-
-        program, = wait_until(stopped, "rank 1")
-        sentinel = wait_until(lambda: [pid for pid, name in self.processes().items()
-                                       if name == "sluice-sentinel"], "its sentinel")
-        processes.send_signal(sentinel, signal.SIGSTOP)
-        processes.send_signal([program], signal.SIGCONT)
-        self.touch("go")
-        wait_until(lambda: not program.is_still_its_own(), "rank 1 to end")
-        processes.send_signal(sentinel, signal.SIGCONT)
-        time.sleep(2)
-        self.touch("saved")
-        self.assertEqual((run.code, run.err), (5, ""))

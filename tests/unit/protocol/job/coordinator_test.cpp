@@ -25,6 +25,19 @@ TEST(Outcome, ALossKeepsTheProgramsCodeButIsNeverASuccess) {
   }
 }
 
+TEST(MachineToBlame, IsTheAccuserOnlyIfThatWasOnTheSmallerSideOfACut) {
+  const Outcome zero_blames_one = Outcome::of({.declared_by = 0, .blame = Blame::on_machine(1)});
+  const auto blamed = [&](const std::vector<bool>& was_away) {
+    return machine_to_blame(zero_blames_one, {0, 1, 2}, was_away);
+  };
+  EXPECT_EQ(blamed({true, false, false}), 0);
+  EXPECT_EQ(blamed({false, true, true}), 0);  // the caller was cut off with it
+  EXPECT_EQ(blamed({false, true, false}), 1);
+  EXPECT_EQ(blamed({true, false, true}), 1);
+  EXPECT_EQ(blamed({false, false, false}), 1);
+  EXPECT_EQ(blamed({true, true, true}), 1);
+}
+
 // Of two machines and a spare, machine 1 falls silent as the job fails, at second 0. In the given
 // seconds, two of its pulses arrive at once.
 int second_of_restart(int heard_from, int heard_until) {

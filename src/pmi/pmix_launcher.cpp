@@ -1,4 +1,4 @@
-#include "rank/hosted/pmix_launcher.h"
+#include "pmi/pmix_launcher.h"
 
 #include <fmt/format.h>
 #include <unistd.h>

@@ -1,4 +1,4 @@
-#include "rank/hosted/pmix_claim.h"
+#include "pmi/pmix_claim.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -11,7 +11,7 @@
 
 #include "os/ancestors.h"
 #include "pmi/client.h"
-#include "rank/hosted/pmix_launcher.h"
+#include "pmi/pmix_launcher.h"
 
 namespace sluice {
 namespace {
