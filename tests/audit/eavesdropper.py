@@ -3,6 +3,7 @@
 eavesdropper.py record FILE                 all TCP streams that pass, until standard input ends
 eavesdropper.py replay FILE SECONDS         calls every server again, with either side's bytes
 eavesdropper.py squat FILE SECONDS ADDRESS  also listens at a dead machine's port, and answers with them
+eavesdropper.py repeat SECONDS ADDRESS      lets that machine get some segments twice in a row
 """
 
 import concurrent.futures
@@ -99,9 +100,41 @@ def squat(streams, seconds, address):
         sys.exit("nobody called the impostor")
 
 
+def checksum(data):
+    total = sum(struct.unpack(f"!{(len(data) + 1) // 2}H", data + bytes(len(data) % 2)))
+    return struct.pack("!H", -total % 0xFFFF)
+
+
+def repeat(seconds, address):
+    """The copy has the next sequence number, so TCP takes it for the stream's next bytes."""
+    tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ALL_PROTOCOLS))
+    tap.bind(("eth0", ALL_PROTOCOLS))
+    tap.settimeout(0.1)
+    out = socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_RAW)
+    end, next_copy = time.time() + seconds, 0
+    while (now := time.time()) < end:
+        with contextlib.suppress(TimeoutError):
+            packet = bytearray(tap.recv(1 << 17)[ETHERNET_HEADER:])
+            is_for_us = packet[16:20] == socket.inet_aton(address)
+            if now < next_copy or packet[0] != 0x45 or packet[9] != socket.IPPROTO_TCP or not is_for_us:
+                continue
+            sequence, _, words = struct.unpack_from("!IIB", packet, 24)
+            length = len(packet) - 20 - (words >> 4) * 4
+            if not 0 < length < 1400:
+                continue
+            struct.pack_into("!I", packet, 24, (sequence + length) % (1 << 32))
+            packet[36:38] = bytes(2)
+            head = packet[12:20] + struct.pack("!HH", socket.IPPROTO_TCP, len(packet) - 20)
+            packet[36:38] = checksum(head + packet[20:])
+            out.sendto(packet, (address, 0))
+            next_copy = now + 0.02
+
+
 if __name__ == "__main__":
     if sys.argv[1] == "record":
         record(Path(sys.argv[2]))
+    elif sys.argv[1] == "repeat":
+        repeat(float(sys.argv[2]), sys.argv[3])
     else:
         action = {"replay": replay, "squat": squat}[sys.argv[1]]
         action(pickle.loads(Path(sys.argv[2]).read_bytes()), float(sys.argv[3]), *sys.argv[4:])

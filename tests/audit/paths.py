@@ -190,19 +190,36 @@ def helper(namespace, script, *arguments):
     return subprocess.run(list(map(str, command)), capture_output=True, text=True)
 
 
-def meddle(seconds, *tricks):
-    """Each trick strikes one segment of a lane in 30."""
+def meddle(seconds, *tricks, every_segment=False):
+    """Each trick strikes one segment of a lane in 30, or else every segment meets one."""
 
     def action(stage):
         note_harmless(stage, f"meddling: {sorted(set(tricks))}")
         machines = range(stage.job.machines)
-        rule = "add rule ip paths lanes numgen random mod 30 == 0 counter %s\n"
+        rule = "add rule ip paths lanes numgen random mod %d == 0 counter %s\n"
+        rules = "".join(
+            rule % (len(tricks) - place if every_segment else 30, TRICKS[trick])
+            for place, trick in enumerate(tricks)
+        )
         for number in machines:
-            stage.network.hosts[number].nft("".join(rule % TRICKS[trick] for trick in tricks))
+            stage.network.hosts[number].nft(rules)
         time.sleep(seconds)
         struck = sum(map(stage.network.counted_on_lanes, machines))
         stage.network.filter_paths({"lanes": None})
         stage.facts.append(("paths", struck > 0, "no lane was meddled with"))
+
+    return action
+
+
+def repeat_segments(seconds, machine):
+    def action(stage):
+        note_harmless(stage, "repeated segments")
+        where = stage.network.hosts[machine]
+        stage.network.filter_paths({"lanes": "iif lo counter"}, [machine])
+        result = helper(where, "eavesdropper.py", "repeat", seconds, Network.address(machine))
+        stage.facts.append(("strangers", result.returncode == 0, result.stderr[-300:]))
+        copies = stage.network.counted_on_lanes(machine)
+        stage.facts.append(("paths", copies > 0, "no lane got a segment twice"))
 
     return action
 
@@ -353,6 +370,8 @@ LANES = {
     "lanes-meddled": on_paths(meddle(6, *EVERY_TRICK)),
     "lanes-meddled-roomy": on_paths(meddle(6, *EVERY_TRICK), job=ROOMY),
     "lanes-meddled-threads": on_paths(meddle(6, *EVERY_TRICK), job=THREADS),
+    "lanes-meddled-always": on_paths(meddle(6, *EVERY_TRICK, every_segment=True), goes_on),
+    "lanes-replayed": on_paths(repeat_segments(6, 1), goes_on),
     "lanes-late": on_paths(meddle(8, "lose"), job=TINY),
     "lanes-lossy-sender-away": on_paths(filtering(8, lanes=LOSE % 5), job=ABSENT),
     "lanes-blocked-one-way": on_paths(filtering(None, [1, 2], lanes="drop"), goes_on),

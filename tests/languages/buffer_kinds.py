@@ -84,6 +84,8 @@ TRAPS = {
     "a section of one that begins below 1": Kind("p(0:)", setup="p(-1:) => points%x"),
     "one that is a component": Kind("held%p", setup="held%p => points(2:)%x"),
     "a section of one that is a component": Kind("held%p(two:)", setup="held%p => points%x"),
+    "one that has it from another": Kind("held%p", setup="p => points(2:)%x; held%p => p"),
+    "one that has it from a section": Kind("held%p", setup="p => points%x; held%p => p(2:)"),
     "a pointer to a component of a derived type": Kind("cells", setup="cells => points(2:)%cell"),
     "a section of that": Kind("cells(two:)", setup="cells => points%cell"),
     "a function that returns that": Kind("last_cells()"),

@@ -256,9 +256,15 @@ function last_component(name) {
   sub(/\.span.*/, "", name)
   return sub(/.*[.>]/, "", name) && name ~ /^[a-z]/ ? name : ""
 }
+function note_gaps(pointer) {
+  has_gaps[pointer] = 1
+  if (last_component(pointer)) points_to_a_component[last_component(pointer)] = 1
+}
 $1 ~ /\.span$/ { span[before($1, ".span")] = $3 + 0 }
-$1 ~ /\.dtype$/ && (name = before($1, ".dtype")) in span && last_component(name) &&
-    element_bytes[name] && span[name] > element_bytes[name] { points_to_a_component[last_component(name)] = 1 }
+$1 ~ /\.dtype$/ && (name = before($1, ".dtype")) in span && element_bytes[name] &&
+    span[name] > element_bytes[name] { note_gaps(name) }
+# A pointer hands its gaps on to any that is pointed at it.
+$1 ~ /\.span$/ && $NF ~ /\.span;$/ && before($NF, ".span;") in has_gaps { note_gaps(before($1, ".span")) }
 /^ *\(\*\(.*atmp\.[0-9]+\.data\)\[[^]]*\] = .*\.span\)+;$/ && match($0, /atmp\.[0-9]+/) {
   name = substr($0, RSTART, RLENGTH)
   copied_pointer[name] = last_component($NF)
@@ -309,6 +315,7 @@ $1 ~ /^D\.[0-9]+$/ && / \? [^ ]+ : 0B;$/ && (name = variable_of($(NF - 2))) in f
 /^}/ { split("", describes); split("", has_parts); split("", has_bounds); split("", disguise); split("", fault) }
 /^}/ { split("", is_null); split("", is_void); split("", is_local_length); split("", is_polymorphic) }
 /^}/ { split("", is_in_a_class); split("", span); split("", copied_pointer); split("", packed_pointer); split("", has_strides) }
+/^}/ { split("", has_gaps) }
 
 END {
   for (name in if_it_has_gaps) if (name != "") tell_linker("passed", name)

@@ -129,7 +129,7 @@ Json describe(const JobTotals& totals, const Report& report) {
             {"tcp", ranks.bulk_bytes_by_tcp},
             {"libfabric", ranks.bulk_bytes_by_libfabric}}},
           {"libfabric_fallbacks", ranks.libfabric_fallbacks},
-          {"bulk_connections_lost", ranks.bulk_connections_lost},
+          {"bulk_connections_lost", ranks.least_connections_lost()},
           {"lane_packets", ranks.lane_packets},
           {"lanes_closed", ranks.lanes_closed},
           {"pool_peak_bytes", ranks.pool_peak_bytes},

@@ -22,7 +22,8 @@ struct RankCounters {
   std::uint64_t bulk_bytes_by_tcp = 0;
   std::uint64_t bulk_bytes_by_libfabric = 0;
   std::uint64_t libfabric_fallbacks = 0;    // messages whose reading was given up
-  std::uint64_t bulk_connections_lost = 0;  // in the middle of a message
+  std::uint64_t bulk_connections_lost = 0;  // in the middle of a message, by its receiver
+  std::uint64_t push_connections_lost = 0;  // by the sender, before a push was confirmed
   std::uint64_t lane_packets = 0;           // that this process has delivered from lanes
   std::uint64_t lanes_closed = 0;           // counted by the agents at both ends
 
@@ -44,6 +45,12 @@ struct RankCounters {
     bulk_bytes_by_libfabric += other.bulk_bytes_by_libfabric;
     libfabric_fallbacks += other.libfabric_fallbacks;
     bulk_connections_lost += other.bulk_connections_lost;
+    push_connections_lost += other.push_connections_lost;
+  }
+
+  // Both ends may have seen the same loss, so the sum would be too high.
+  std::uint64_t least_connections_lost() const {
+    return std::max(bulk_connections_lost, push_connections_lost);
   }
 };
 

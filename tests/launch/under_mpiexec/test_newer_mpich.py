@@ -39,7 +39,8 @@ class Mpiexec(hosted.EndingWithGrace, hydra.HydraTest):
         """mpiexec often dies of SIGPIPE as such a job ends, also with its own library. So the ranks
         keep their own results, and stay until those have been read."""
         script = (
-            f"trap '' USR1; {subject()} sum > out.$PMI_RANK 2>&1; echo $? >> out.$PMI_RANK; "
+            f"trap '' USR1; env --default-signal=USR1 {subject()} sum > out.$PMI_RANK 2>&1; "
+            "echo $? >> out.$PMI_RANK; "
             "mv out.$PMI_RANK done.$PMI_RANK; until [ -e go ]; do sleep 0.05; done"
         )
         run = self.launch("ababa", *self.SPARE_SURVIVORS, "sh", "-c", script, env=hosted.LIBRARY)

@@ -19,10 +19,12 @@ std::uint64_t fabric_limit(const Scenario& scenario) {
   const CreditLimits& credit = scenario.credit;
   const JobShape& shape = scenario.job.shape;
   const std::uint64_t packet = credit_for(scenario.max_payload);
-  const std::uint64_t one_machine =
-      2 * credit.queued_total + std::max(credit.standing_total, credit.ample_total) +
-      credit.overdue_total + credit.set_aside_total + credit.heavy_pairs * credit.standing_heavy +
-      std::max({credit.lent_total, credit.lent_per_link, packet});
+  const std::uint64_t lent = std::max({credit.lent_total, credit.lent_per_link, packet});
+  // A machine that gives ample credit lends only half as much.
+  const std::uint64_t given = std::max(credit.standing_total + lent, credit.ample_total + lent / 2);
+  const std::uint64_t one_machine = 2 * credit.queued_total + given + credit.overdue_total +
+                                    credit.set_aside_total +
+                                    credit.heavy_pairs * credit.standing_heavy;
   const std::uint64_t in_lanes = scenario.lanes.limits.slots * scenario.lanes.limits.ring_bytes;
   return shape.nodes * (one_machine + 2 * in_lanes) + shape.ranks * packet;
 }

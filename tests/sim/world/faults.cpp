@@ -28,8 +28,11 @@ void Faults::on_frozen_in_lane(RankId rank) {
   strike_rank(*crash, rank);
 }
 
-bool Faults::is_between_outages() const {
-  return world_.timeline.now() < std::ranges::max(spared_until_);
+bool Faults::is_between_pauses(NodeId node) const {
+  const Instant now = world_.timeline.now();
+  return std::ranges::any_of(gaps_, [&](const Gap& gap) {
+    return gap.node.value_or(node) == node && gap.begin <= now && now < gap.end;
+  });
 }
 
 void Faults::strike(const Fault& fault, NodeId node, int repeats) {
@@ -81,6 +84,10 @@ void Faults::strike(const Fault& fault, NodeId node, int repeats) {
 void Faults::repeat(const Fault& fault, NodeId node, int repeats) {
   const Duration gap = random_.spread(fault.kind <= Kind::kPairCut ? 100ms : 50ms, 2s);
   spared_until_[node] = world_.timeline.now() + fault.length + gap;
+  if (fault.kind >= Kind::kJobPause) {
+    gaps_.push_back({fault.kind == Kind::kJobPause ? std::nullopt : std::optional(node),
+                     spared_until_[node] - gap, spared_until_[node]});
+  }
   const Duration delay = fault.overlaps ? random_.up_to(fault.length) : fault.length + gap;
   if (fault.overlaps || random_.percent(30)) node = random_.below(world_.scenario.job.shape.nodes);
   world_.timeline.after(delay, [this, &fault, node, repeats] {

@@ -16,9 +16,14 @@ class Faults {
   // If the scenario kills a rank anyway, it may be this one, with whatever it has claimed.
   void on_frozen_in_lane(RankId rank);
   // A further freeze could join two of them into one that is fatal.
-  bool is_between_outages() const;
+  bool is_between_pauses(NodeId node) const;
 
  private:
+  struct Gap {
+    std::optional<NodeId> node;  // none for the whole job
+    Instant begin, end;
+  };
+
   void strike(const Fault& fault, NodeId node, int repeats);
   void repeat(const Fault& fault, NodeId node, int repeats);
   void strike_connection(const Fault& fault);
@@ -33,6 +38,7 @@ class Faults {
   const Fault* struck_early_ = nullptr;
   bool has_struck_fatally_ = false;
   std::vector<Instant> spared_until_;  // by machine: its outages must not run together
+  std::vector<Gap> gaps_;
   std::array<std::uint64_t, static_cast<int>(Milestone::kExit) + 1> occurrences_{};
 };
 

@@ -144,7 +144,8 @@ void RemotePath::perhaps_freeze() {
   World& all = world();
   const Scenario::Lanes& scenario = all.scenario.lanes;
   if (all.lane_freezes.is_under_way || all.lane_freezes.count >= scenario.most_freezes ||
-      all.faults.is_between_outages() || random_.below(1000) >= scenario.freezes_per_thousand) {
+      all.faults.is_between_pauses(all.scenario.job.shape.node_of(self_)) ||
+      random_.below(1000) >= scenario.freezes_per_thousand) {
     return;
   }
   SLUICE_MARK("sim: a rank froze in a lane");

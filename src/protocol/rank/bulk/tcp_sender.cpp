@@ -111,7 +111,7 @@ bool TcpSender::advance(Time now, RankConnections::Outlook& outlook) {
     if (outlet->is_given_up || now >= deadline_of(*outlet)) {
       // The receiver cannot count a push that never reached it.
       forget_finished(*outlet);
-      if (outlet->is_given_up && !outlet->pushed.empty()) ++counters_.bulk_connections_lost;
+      if (outlet->is_given_up && !outlet->pushed.empty()) ++counters_.push_connections_lost;
       owner_.announce_pushes(outlet->peer);
       connections_.close(outlet->id);
       outlet = outlets_.erase(outlet);

@@ -163,7 +163,20 @@ TEST_F(Pushes, AConnectionThatIsResetUnderAPushCountsAsLost) {
   from_0_to_1().is_reset = true;
   pair.run();
   EXPECT_TRUE(message.has_succeeded());
-  EXPECT_EQ(pair.ranks[0].endpoint.counters().bulk_connections_lost, 1U);
+  EXPECT_EQ(pair.ranks[0].endpoint.counters().least_connections_lost(), 1U);
+}
+
+TEST_F(Pushes, ALossThatBothEndsSeeCountsOnce) {
+  const Message& message = add(3 * kFrame).start_receive().start_send();
+  pair.pass_bytes(2 * kFrame);
+  pair.ranks[1].pump();
+  from_0_to_1().is_reset = true;
+  pair.run();
+  EXPECT_TRUE(message.has_succeeded());
+  RankCounters both = pair.ranks[0].endpoint.counters();
+  both.merge(pair.ranks[1].endpoint.counters());
+  ASSERT_EQ(both.bulk_connections_lost + both.push_connections_lost, 2U);
+  EXPECT_EQ(both.least_connections_lost(), 1U);
 }
 
 TEST_F(Pushes, AFrameThatLeavesInPartsDoesNotReadItsFinishedSend) {
