@@ -77,6 +77,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [mpifort-checks](mpifort-checks.md) | why `mpifort` refuses calls that it used to mend, and what that costs |
 | [one-table-of-functions](one-table-of-functions.md) | how every name of MPICH 5 comes from one table |
 | [outside-suites](outside-suites.md) | what the suites of MPICH, mpi4py, HDF5 and OSU showed |
+| [known-wrong-answers](known-wrong-answers.md) | which known faults could give a wrong answer, and which of them are Sluice's to mend |
 | [launcher-slow-files](launcher-slow-files.md) | why the agent never waits for an `exec`, a report or a reader |
 | [launcher-crashes](launcher-crashes.md) | naming a crash during a long core dump, or below a wrapper script |
 | [launcher-signals](launcher-signals.md) | a collective checkpoint after SIGTERM or SIGUSR1 |

@@ -121,3 +121,19 @@ An earlier job's report is removed as the job starts, and the new one is synced 
 `/tmp`, where another user could take the name meanwhile, a report with a null `exit_code` holds its place. A symbolic link at the
 path is followed only if it is yours or root's; any other is replaced. A pipe, a device or a descriptor such as `/dev/stdout` is
 written to, after all of the ranks' output. If the write blocks, a signal ends `sluice run` within 5 s, and a second one at once.
+
+## More that the manual leaves out
+
+- **Host lists** also take Open MPI's `cpu=`, `count=` and `max_slots=`. `variants` wrote three files (MPICH's, Open MPI's and PBS's form) in 11 ways each. 27 gave the same placement. The
+  empty files and those with a bare CR for a line's end were refused, and none was misread. The login's variables that stay behind are such as `HOSTNAME` and `SSH_*`.
+- **Under Slurm** the front also ignores `SLURM_EXACT` and `SLURM_EXCLUSIVE`, and settings for one task such as `--hint` do not confine a node's ranks. If srun is killed, the job fails. The ports follow from the numbers of the job
+  and the step. When srun starts `sluice run`, machine 0 is the step's first node, at its `NodeAddr`.
+- **If the front is killed** in the grace after SIGTERM, machine 0 writes the report.
+- **In a join,** a link-local IPv6 address needs each machine's own interface, as in `[fe80::1%eth0]:7000`. The secret needs 16 characters. Jobs may follow each other on one port. A machine that is lost while the links open is
+  noticed within 25 s, and the timeout does not apply to a link that is up but congested. If `HOST` is a loopback address, nothing listens anywhere else. Links that cannot ask by datagram must dial, which adds to congestion.
+- **Binding** is also off by default if several machines of a `--join` are on one host. A wrapper's `OMP_NUM_THREADS` matters only with `OMP_PROC_BIND` or `OMP_PLACES`.
+- **MPICH is replaced** by `LD_LIBRARY_PATH` and `LD_AUDIT`. A program for MPI 5's standard ABI is refused as it loads.
+- **Output.** What rank 0 has flushed is shown after 0.1 s without a newline. The same MPI error of many ranks is printed once by each `sluice run`. After 10 s the wait for leftovers names one.
+- **At a failure** a crash is named within a second, also below a wrapper, and Ctrl-C cuts a core dump short. A `sluice run` goes on trying to tell a neighbour for 10.9 s.
+- **Signals.** A repeat within 0.4 s does not count because Slurm and `timeout` send SIGTERM twice. A kept SIGUSR1 or SIGUSR2 is delivered once the program has a handler, or 2 s after `MPI_Init`.
+  SIGSTOP to the group misses the ranks, since they have sessions of their own unless they outnumber the cores.

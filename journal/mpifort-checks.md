@@ -28,8 +28,8 @@ Refusing every such call would refuse most Fortran 90 codes, whose only dynamic 
 component of that name to a component. The same call of the program's own procedure is wrong without MPI, and [the manual](../docs/fortran.md#gfortrans-traps) lists it.
 
 Real programs point such a pointer in one file and pass it in another, where that rule saw nothing: an allreduce of 1, 2, 3, 4 gave 1, -1, 2, -1. Refusing the pointer assignment
-by itself would stop programs that never pass the pointer to MPI. So each of the two sources leaves a symbol in a section that is not loaded, and the linker refuses the pair. No code changes. A chain
-through a second pointer, `-flto` and a shared library still hide it.
+by itself would stop programs that never pass the pointer to MPI. So each of the two sources leaves a symbol in a section that is not loaded, and the linker refuses the pair. No code changes. A chain of pointers
+within one procedure is followed. One through another procedure, `-flto` and a shared library still hide it; [the boundary](known-wrong-answers.md) says what was tried.
 
 **Also lost.** A copy on the stack that is passed to the program's own procedure, which then starts a request on it, used to be moved to the heap, where its loss ended the job.
 The standard forbids that call, and it now loses its data as with any MPI. So does a request under `mpif.h` on a section of constant size whose strides are

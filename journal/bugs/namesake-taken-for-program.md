@@ -9,11 +9,11 @@ program, and the job failed when the grace was over.
 
 **Fix.** Among several with the program's id, it takes one that has an MPI library loaded.
 
-**Still open** for a helper with the same id that is linked to MPI itself. If it was started after the program's wrapper, it gets the signal, and the program is killed without a checkpoint.
+That was a guess, and a helper that was linked to MPI itself still got the signal. So the program now tells its namespace's number along with its id. The guess remains only for a container without `/proc`.
 
 **Test.** `test_a_helper_in_another_namespace_with_the_same_id_is_not_taken_for_it` in
 `tests/launch/signals/test_wrapped_signals.py`.
-`test_so_does_one_beside_an_mpi_helper_with_the_same_id` in `tests/launch/signals/test_misjudged.py` is expected to fail.
+`test_a_program_beside_an_mpi_helper_with_the_same_id_gets_its_signal` is in `tests/launch/signals/test_misjudged.py`.
 
 **Cost.** None.
 

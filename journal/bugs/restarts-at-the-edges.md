@@ -1,15 +1,31 @@
-# What a test of restarts left open
+# Restarts at a job's edges
 
 **Found by.** A model that wrote none of the launcher, in 406 jobs over ssh and 145 under `--join` with random faults, and 55 aimed ones. Each host was a network namespace. No job gave
-a wrong answer or a false exit code of 0. Seven other finds were mended, the worst of which lost checkpoints at `scancel`.
+a wrong answer or a false exit code of 0. Seven other finds were mended at once, the worst of which lost checkpoints at `scancel`. These six were left, and now have rules.
 
-| To reproduce | What happens | Cause |
+| To reproduce | What happened | The rule |
 |---|---|---|
-| With `--hosts a,b`, kill every process of both hosts within 10 s | The front waits for 10 minutes | It cannot tell that from being cut off itself, which a healthy job must survive |
-| Cut a host off for good as the job ends | Its keeper stays for up to 10 minutes | The same, from the other side |
-| Stop machine 0's keeper for 28 s as the ranks finish | The front exits with 75, and the keeper then writes a report with `exit_code` 0. Under `--join`, machine 0 exits with 75 and the others with 0 | The news of the end came after the machine had been given up |
-| Cut the first of three hosts off for 15 s | `lost_machines` can name the second | After the cut has healed, the lost machine's own verdict can arrive first |
-| Stop a host's ranks, kill its `sluice-*` processes, and continue the ranks during the next attempt | They run for 3 s beside it. No message crosses attempts | Nobody is left on that host to kill them, until they notice their agent's death |
-| Under `--join --restarts`, cut off a host whose ranks have not reached `MPI_Init` | They can run on beside the next attempt | Known from the design; not reproduced |
+| With `--hosts a,b`, kill every process of both hosts | The front waited 10 minutes, since it might have been cut off itself | A keeper whose login and whose connection both end, and which then stays silent for 20 s, has died. Either alone is no proof: ssh's `ServerAliveInterval` ends a login in a cut, and a keeper hangs up after 5 s of a one-way cut |
+| Stop machine 0's keeper for 28 s as the ranks finish | The front exited with 75, and the keeper then wrote a report with `exit_code` 0 | A keeper never replaces a report of failure. The 75 is right, since that machine's output was lost |
+| The same under `--join` | Machine 0 exited with 75, and the others with 0 | A keeper that wakes reads its agent's last words first. If the ranks have finished, its pause is no failure |
+| Cut the first of three hosts off for 15 s | `lost_machines` named the third, whom the first had blamed as the cut healed | If accuser and accused were on different sides, the one on the smaller side is lost. The front, or the keeper that proposes the next attempt, knows the sides from whom it could not hear |
+| Stop a host's ranks, kill its `sluice-*` processes, and continue the ranks during the next attempt | They ran for 3 s beside it | With `--restarts` each rank inherits a pipe whose last writers are the keeper and the sweeper. When both are gone, the kernel sends SIGKILL to the rank's group (`F_SETOWN`, `F_SETSIG`), even if it is stopped |
+| Under `--join --restarts`, cut off a host before the links are up | Its ranks could run for minutes beside the next attempt, since a start is patient | There, ranks start only when all links are up. From then on a cut ends them within the time that the others wait |
 
-**Still open.** None of these has a test in the project yet.
+**Other options.** `PR_SET_PDEATHSIG` would kill ranks when only their agent dies, although they are owed their error, and it misses a wrapper's program. A timer in each rank that is set to the lease's end would also cover ranks that
+are continued while Sluice's processes stay stopped. But it needs the library, so it misses wrappers and all that precedes `MPI_Init`. A vote among the machines' verdicts would not name the lost one, since after the cut they all adopt the first.
+
+**Cost.** With `--restarts`, a rank has one more descriptor, and gets no grace if both keeper and sweeper are killed. Under `--join --restarts`, what a program does before `MPI_Init` no longer overlaps the opening of the links.
+A front that is cut off for 20 s in such a way that both a login and its connection end now fails a healthy job.
+
+**Still open.** Each end of a line waits 10 minutes in pure silence: the front when all hosts lose power, and a keeper that is cut off for good. From there it looks exactly like a cut of the front, which a healthy job must survive, and
+the keeper may hold output. A shorter wait would lose work to save an idle process.
+
+These remain as limits:
+
+- Without a front and without `--restarts` nobody knows the sides, so after a healed cut the report can name the accused. With two hosts, the side of whoever decides stands. The job-fatal line keeps the first verdict.
+- A rank that closes all its descriptors loses the pipe, and ends at most 20 s after it notices its agent's death.
+- With `--library system` there are no links to wait for.
+
+**Test.** `tests/launch/restarts/test_edges.py`. The seven tests of the rules failed before them, with the symptoms above. The two of pure silence are expected to fail. A pulled port of the tests' bridge
+still carries packets to the bridge's host, so `power_off` alone lets the front see the connections close.

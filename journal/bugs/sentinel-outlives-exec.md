@@ -9,10 +9,11 @@ job printed "exited with code 5 while the job was starting", and under `srun --m
 
 **Fix.** It leaves at once if the process still has an executable, which one that is exiting does not.
 
-**Still open** if the sentinel gets no turn between the `execv` and the rank's end. It then takes an exit code other than 0 for a failed start.
+That left a sentinel which gets no turn between the `execv` and the rank's end. So a second rule needs no timing: an exit code is no failed start if the task has had its job. Under PMI-1 the launcher has then hung up, and
+under PMIx the task's claim exists.
 
 **Test.** `test_a_program_that_has_become_another_may_return_any_code` in `tests/launch/hosted.py`, under all four launchers.
-`test_a_sentinel_that_misses_an_execv_sees_no_failed_start` in `tests/launch/signals/test_misjudged.py` is expected to fail.
+`test_a_sentinel_that_misses_an_execv_sees_no_failed_start` is beside it, and failed under `mpiexec` and both forms of `srun` before the second rule.
 
 **Cost.** None.
 

@@ -28,13 +28,17 @@ bool is_our_descendant(pid_t process) {
 
 // Our number for the program that has told us its own. In a PID namespace, as in a container, the
 // two differ. Returns 0 if there is no such process below us.
-pid_t find_program(pid_t child, pid_t own_id) {
+pid_t find_program(pid_t child, pid_t own_id, std::uint64_t own_namespace) {
   if (child != 0 && os::state_of(child).parent == getpid()) {
     std::vector<pid_t> namesakes = os::family_of(child);
-    std::erase_if(namesakes,
-                  [own_id](pid_t process) { return os::state_of(process).own_id != own_id; });
-    if (namesakes.size() == 1) return namesakes.front();
     // Every namespace has a process 1: that of a wrapper further out, and that of a helper.
+    std::erase_if(namesakes, [&](pid_t process) {
+      if (os::state_of(process).own_id != own_id) return true;
+      const std::uint64_t its = os::pid_namespace_of(std::to_string(process));
+      return its != 0 && own_namespace != 0 && its != own_namespace;
+    });
+    if (namesakes.size() == 1) return namesakes.front();
+    // A container without /proc cannot tell its namespace.
     const auto found = std::find_if(namesakes.rbegin(), namesakes.rend(), os::is_mpi_program);
     if (found != namesakes.rend()) return *found;
   }
@@ -57,14 +61,15 @@ void CrashWatch::on_rank_started(RankId rank, pid_t child) {
 
 void CrashWatch::meet_new_programs() {
   std::erase_if(unmet_, [this](std::int32_t index) {
-    const pid_t pid = segment_.board(index).pid.load();
-    if (pid != 0) meet(programs_[index], pid);
+    const shm::RankBoard& board = segment_.board(index);
+    const pid_t pid = board.pid.load();
+    if (pid != 0) meet(programs_[index], pid, board.pid_namespace.load());
     return pid != 0;
   });
 }
 
-void CrashWatch::meet(Program& program, pid_t own_id) {
-  const pid_t pid = program.pid = find_program(program.child, own_id);
+void CrashWatch::meet(Program& program, pid_t own_id, std::uint64_t own_namespace) {
+  const pid_t pid = program.pid = find_program(program.child, own_id, own_namespace);
   program.is_wrapped = pid != 0 && os::state_of(pid).parent != getpid();
   if (!program.is_wrapped) return;
   program.birth = os::birth_of(pid);

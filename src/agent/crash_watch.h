@@ -50,7 +50,7 @@ class CrashWatch {
     std::uint64_t birth = 0;   // then this tells it from a later process with its id
   };
 
-  void meet(Program& program, pid_t own_id);
+  void meet(Program& program, pid_t own_id, std::uint64_t own_namespace);
   std::optional<Crash> look_at(std::int32_t index) const;
 
   const shm::Segment& segment_;

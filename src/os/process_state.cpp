@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -102,6 +103,11 @@ std::string name_of(pid_t process) {
   std::string name;
   std::getline(std::ifstream(fmt::format("/proc/{}/comm", process)), name);
   return name;
+}
+
+std::uint64_t pid_namespace_of(const std::string& process) {
+  struct stat file {};
+  return stat(fmt::format("/proc/{}/ns/pid", process).c_str(), &file) == 0 ? file.st_ino : 0;
 }
 
 bool has_a_program_loaded(pid_t process) {

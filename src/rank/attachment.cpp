@@ -6,6 +6,7 @@
 #include "os/agent_bell.h"
 #include "os/ancestors.h"
 #include "os/clock.h"
+#include "os/process_state.h"
 #include "os/resource_limits.h"
 #include "pmi/application_number.h"
 #include "pmi/client.h"
@@ -70,6 +71,7 @@ Attachment::Attachment(Admission admission)
   if (index_ < 0 || index_ >= segment_.rank_count()) {
     throw std::runtime_error(fmt::format("rank {} does not belong on this machine", rank()));
   }
+  if (board().pid.load() == 0) board().pid_namespace = os::pid_namespace_of("self");
   if (board().pid.exchange(getpid()) != 0) {
     throw std::runtime_error(
         "each rank can run one MPI program only; use one `sluice run` for each");

@@ -208,6 +208,7 @@ struct RankBoard {
   std::atomic<std::int32_t> pid;
   std::uint64_t cookie_address;
   std::uint64_t cookie;
+  std::atomic<std::uint64_t> pid_namespace;  // of `pid`, and written before it; 0 if unknown
 
   // ---- Written in every call.
 

@@ -104,11 +104,14 @@ class JobTest(unittest.TestCase):
         with open(folder / "output", "w") as log:
             job = subprocess.Popen(command, cwd=folder, stdin=subprocess.DEVNULL, stdout=log,
                                    stderr=log)
+        began = processes.birth(job.pid) or 0
         try:
             outcome = job.wait(seconds)
         except subprocess.TimeoutExpired:
             outcome = f"still running after {seconds} s"
-        left_behind = [pid for pid in processes.descendants(os.getpid()) if pid not in others]
+        # The first list can lack an older process whose parent was dying just then.
+        left_behind = [pid for pid in processes.descendants(os.getpid())
+                       if pid not in others and pid.birth >= began]
         processes.send_signal(left_behind, signal.SIGKILL)
         output = (folder / "output").read_text(errors="replace")
         # A sanitizer's report begins with what matters.

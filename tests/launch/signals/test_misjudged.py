@@ -1,4 +1,4 @@
-"""Open bugs in which Sluice takes one of a rank's processes for something that it is not."""
+"""Ranks whose MPI program is hard to tell among their processes."""
 
 import json
 import os
@@ -46,8 +46,7 @@ class Misjudged(LaunchTest):
                 wait_until(lambda: program.process.poll() is not None or run.process.poll(), "an end")
         self.assertEqual((run.code, len(program.lines("checkpoint "))), (0, 1), run.err)
 
-    @open_bug("namesake-taken-for-program", r"\(143, 0\)")
-    def test_so_does_one_beside_an_mpi_helper_with_the_same_id(self):
+    def test_a_program_beside_an_mpi_helper_with_the_same_id_gets_its_signal(self):
         script = (f'"$@" sh -c "{until("go")}; exec {subject()} checkpoint" & program=$!; '
                   f'SLEEP_BEFORE_INIT=1000 "$@" --kill-child {subject()} tool 0 & '
                   'wait $program; kill -9 $!')
