@@ -42,3 +42,20 @@ The output is now encrypted, and a local node has one more process and two key e
   reports that long, and three of them failed.
 - **A checkpoint of 15 s was lost at Slurm's time limit,** three times of three in an independent test. The batch script's shell dies of SIGTERM, Slurm kills the front with it, and the keepers failed the job 11 s later.
   After SIGTERM they now go on, and machine 0 writes the report. With `--restarts` the lease still ends the ranks 30 s after the front's death.
+
+## Why it is no shorter
+
+The aim was that `src/launch` and `src/protocol/job` together stay within the 11,425 lines of `bd9037a`. They have about 13,900.
+
+| Part | `bd9037a` | now |
+|---|---|---|
+| Slurm's steps and local nodes; now the front, keepers, their line and three starters | 1,677 | 2,511 |
+| Restarts: `protocol/job` and `peers` | 0 | 1,562 |
+| A machine's supervisor, processes and output | 3,458 | 3,054 |
+| The join, network, other launchers, report, status and the rest | 6,290 | 6,785 |
+
+A search for unused functions, constants and members found none, and `duplicates` found no two places with more than four equal lines. So what is left to remove is behaviour:
+
+- **Restarts under `--join`** are a second protocol, of about 950 lines, because there is no front to decide. Dropping them would meet less than half of the excess.
+- **The plain join** (1,100 lines) could become the first attempt of that protocol. But it has the only start that was tried on 1,000 machines, and the agents of other launchers use it too.
+- **A job of one machine and a plain `--join` run no front,** so they end a job by their own code. Giving them one would change which process the user's signal or `kill -9` strikes, which the manual promises.

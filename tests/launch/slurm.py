@@ -17,6 +17,8 @@ ClusterName=test
 SlurmctldHost={host}(127.0.0.1)
 SlurmUser=root
 AuthType=auth/munge
+# With munge here, two launches at once can crash slurmd 22.05; see journal/steady-tests.md.
+CredType=cred/none
 AuthInfo=socket={home}/munge.socket
 StateSaveLocation={home}/state
 SlurmdSpoolDir={home}/%n

@@ -15,6 +15,8 @@ STUBBORN_AT_FIRST = ("--grace", 600, "sh", "-c",
                      '[ $SLUICE_ATTEMPT = 0 ] && exec "$0" stubborn; "$0" sum')
 CUT_OFF = """table inet cut { chain input { type filter hook input priority 0; drop; };
                              chain output { type filter hook output priority 0; drop; }; }"""
+ONLY_PORT_7000 = """table inet cold { chain output {
+    type filter hook output priority 0; tcp dport != 7000 drop; }; }"""
 
 
 def only_pid(found, name):
@@ -47,7 +49,8 @@ class OverSsh(ssh_hosts.SshTest):
     @open_bug("restarts-at-the-edges", "timed out")
     def test_the_front_ends_soon_when_every_host_loses_power(self):
         run = self.run_until_stop()
-        network.run("nft", "-f", "-", script=CUT_OFF)  # a pulled port still reaches the bridge's host
+        # A pulled port still carries packets to the bridge's host.
+        network.run("nft", "-f", "-", script=CUT_OFF)
         for host in range(3):
             self.power_off(host)
         try:
@@ -131,8 +134,7 @@ class UnderJoin(ssh_hosts.HostsTest):
 
     def test_no_rank_starts_before_the_links_are_up(self):
         """Until then a cut takes minutes to end a machine's ranks. Keepers use only port 7000."""
-        network.run(*self.network.on(2), "nft", "-f", "-", script="""table inet cold { chain output {
-            type filter hook output priority 0; tcp dport != 7000 drop; }; }""")
+        network.run(*self.network.on(2), "nft", "-f", "-", script=ONLY_PORT_7000)
         runs = self.start_hosts("sh", "-c", f"echo started; exec {subject()} sum")
         wait_until(lambda: list(self.processes().values()).count("sluice-agent") == 3, "the agents")
         time.sleep(2)

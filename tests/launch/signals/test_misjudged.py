@@ -49,7 +49,7 @@ class Misjudged(LaunchTest):
     def test_a_program_beside_an_mpi_helper_with_the_same_id_gets_its_signal(self):
         script = (f'"$@" sh -c "{until("go")}; exec {subject()} checkpoint" & program=$!; '
                   f'SLEEP_BEFORE_INIT=1000 "$@" --kill-child {subject()} tool 0 & '
-                  'wait $program; kill -9 $!')
+                  'wait $program; kill -9 $(cat /proc/$!/task/$!/children); wait $!; true')
         run = self.start("-n", 1, "--grace", 5, "sh", "-c", script, "sh", *CONTAINER)
         wait_until(lambda: "subject" in self.processes().values(), "the helper")
         time.sleep(0.5)  # it loads its libraries
