@@ -137,6 +137,7 @@ bool Runtime::Call::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_m
   return runtime_.parts_->engine.wait(done, receives_missing);
 }
 bool Runtime::Call::test(FunctionRef<bool()> done) { return runtime_.parts_->engine.test(done); }
+bool Runtime::Call::has_packet() const { return runtime_.parts_->attachment.inbox().has_packet(); }
 void Runtime::Call::catch_up(FunctionRef<bool()> has_enough) {
   runtime_.parts_->engine.catch_up(has_enough);
 }

@@ -82,6 +82,7 @@ class Runtime {
     [[nodiscard]] bool wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing);
     // Makes progress without waiting, and returns done(); false too if the job has failed.
     [[nodiscard]] bool test(FunctionRef<bool()> done);
+    bool has_packet() const;
     // Handles the packets that have arrived, until has_enough(). It keeps the lock throughout.
     void catch_up(FunctionRef<bool()> has_enough);
 

@@ -50,6 +50,7 @@ class SharedPort final : public Port {
   RemotePath remote_;
   shm::PacketRing::Reservation reserved_;
   shm::PacketRing::TinyPayload tiny_payload_{};
+  const void* last_cell_ = nullptr;
   bool is_closed_ = false;
   Time last_alert_{};
   std::size_t next_waiter_word_ = 0;

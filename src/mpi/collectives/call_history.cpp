@@ -20,7 +20,9 @@ Stamp stamp_of(std::string_view function) {
 }  // namespace
 
 void CallHistory::on_call(std::string_view function, CallKind kind) {
-  const Stamp called = stamp_of(function);
+  // A function always passes the same text, and programs repeat their calls.
+  const Stamp called =
+      std::exchange(name_, function.data()) == function.data() ? function_ : stamp_of(function);
   // The others still wait in a refused constructor, and this rank may come round to it again.
   const bool are_both_constructors = kind_ == CallKind::kConstructor && kind == kind_;
   if (is_open_ && called != function_ && !are_both_constructors) give_up_refused_call();

@@ -41,6 +41,7 @@ class CallHistory {
   // Of the newest call.
   bool is_open_ = false;
   CallKind kind_ = CallKind::kOperation;
+  const char* name_ = nullptr;
   Stamp function_ = 0;
   // Of the same function just before it, or of any constructors before a constructor. Each may have
   // been an attempt at this call or a call of its own, so only equal counts are sure to be in step.

@@ -60,6 +60,7 @@ class Call {
     check_job();
     return false;
   }
+  bool has_packet() const { return call_.has_packet(); }
   void catch_up(FunctionRef<bool()> has_enough) {
     call_.catch_up(has_enough);
     check_job();

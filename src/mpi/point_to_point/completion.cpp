@@ -18,6 +18,24 @@ struct Blame {
   Ref<Communicator> kept;
 };
 
+// Frees a request that is done, or makes it inactive, even if report() fails.
+void report_and_retire(Call& call, Request& request, MPI_Request& handle, Blame& blame,
+                       const auto& report) {
+  const auto retire = [&] {
+    if (request.is_persistent) return void(request.is_active = false);
+    request.release(call);
+    handle = MPI_REQUEST_NULL;
+  };
+  try {
+    report();
+  } catch (const Error&) {
+    if (!blame.kept) blame = {request.communicator->handle(), *request.communicator};
+    retire();
+    throw;
+  }
+  retire();
+}
+
 // What becomes of the requests that a call reports as done.
 enum class Outcome : bool { kCompleted, kLeftAsTheyAre };
 
@@ -76,11 +94,11 @@ class RequestList {
     bool has_just_looked = !has_polled_;
     const bool found = until([&] {
       if (std::exchange(has_just_looked, false)) return index < size();
-      index = *first_active_;
-      while (index < size() && !is_ready(index)) ++index;
+      index = first_ready();
       return index < size();
     });
-    return found ? std::optional(index) : std::nullopt;
+    if (!found) return std::nullopt;
+    return first_done_ == size() && receive_more() ? first_ready() : index;
   }
 
   // Reports on a request that is done, and frees it or makes it inactive. Fails if it did.
@@ -88,14 +106,9 @@ class RequestList {
     Request* request = active(index);
     if (!request) return fill_empty(status);
     if (outcome == Outcome::kLeftAsTheyAre) return peek(*request, status);
-    try {
+    report_and_retire(*call_, *request, handles_[index], blame_, [&] {
       request->generalized() ? query_and_free(*request, status) : request->report(status);
-    } catch (const Error&) {
-      if (!blame_.kept) blame_ = {request->communicator->handle(), *request->communicator};
-      retire(index, *request);
-      throw;
-    }
-    retire(index, *request);
+    });
   }
 
   // Reports on a request that is done, and leaves it as it is.
@@ -125,6 +138,7 @@ class RequestList {
  private:
   void look_at_all() {
     const Request* blamed = nullptr;
+    int blamed_index = 0;
     int first_active = size();
     int first_done = size();
     for (int index = size() - 1; index >= 0; --index) {
@@ -135,12 +149,35 @@ class RequestList {
       const GeneralizedRequest* generalized = request->generalized();
       if (generalized && generalized->needs_polling()) has_polled_ = true;
       // A file's errors return by default, which must not hide a failure from a communicator.
-      if (!generalized || !generalized->is_of_a_file() || !blamed) blamed = request;
+      if (generalized && generalized->is_of_a_file() && blamed) continue;
+      blamed = request;
+      blamed_index = index;
     }
     first_done_ = first_done;
     if (!blamed) return;
     first_active_ = first_active;
-    blame_.comm = blamed->communicator->handle();
+    blame_.comm = blamed->blamed(handles_[blamed_index]);
+  }
+
+  int first_ready() {
+    int index = *first_active_;
+    while (index < size() && !is_ready(index)) ++index;
+    return index;
+  }
+
+  // Each call looks at all of its requests, so one that read just one message would make a burst
+  // quadratic. It reads on for as long as messages find their receives, and is true if any did.
+  bool receive_more() {
+    if (size() == 1 || !call_->has_packet()) return false;
+    const Endpoint& endpoint = call_->endpoint();
+    const std::uint64_t delivered_before = endpoint.messages_delivered();
+    const std::uint64_t packets_before = endpoint.packets_received();
+    call_->catch_up([&] {
+      const std::uint64_t packets = endpoint.packets_received() - packets_before;
+      return packets > endpoint.messages_delivered() - delivered_before ||
+             packets + 1 >= handles_.size();
+    });
+    return endpoint.messages_delivered() != delivered_before;
   }
 
   int first_pending_from(int index) {
@@ -209,13 +246,6 @@ class RequestList {
     return count;
   }
 
-  void retire(int index, Request& request) {
-    request.is_active = false;
-    if (request.is_persistent) return;
-    request.release(*call_);
-    handles_[index] = MPI_REQUEST_NULL;
-  }
-
   const char* name_;
   std::optional<Call> call_;  // empty while a callback runs
   std::span<MPI_Request> handles_;
@@ -252,22 +282,60 @@ int complete_any(const char* function, WaitMode wait_mode, int count, MPI_Reques
   });
 }
 
-// Programs poll requests that they have completed long ago, so a null one takes no lock.
+bool needs_no_lock(MPI_Request handle) {
+  return handle == MPI_REQUEST_NULL || NullPeerHandle::is_one(handle);
+}
+
+// Programs poll requests that they have completed long ago, and wait for neighbours that they do
+// not have.
+int complete_without_lock(const char* function, std::span<MPI_Request> handles, int* flag,
+                          MPI_Status* statuses, bool sets_errors) {
+  MPI_Comm comm = MPI_COMM_WORLD;
+  return enter(function, comm, [&] {
+    const auto first = std::ranges::find_if(handles, NullPeerHandle::is_one);
+    if (first != handles.end()) comm = NullPeerHandle::communicator(*first);
+    check_job();
+    required(flag, "flag") = 1;
+    for (MPI_Request& handle : handles) {
+      if (is_wanted(statuses)) {
+        handle == MPI_REQUEST_NULL ? fill_empty(statuses)
+                                   : NullPeerHandle::report(handle, statuses);
+        if (sets_errors) statuses->MPI_ERROR = MPI_SUCCESS;
+        ++statuses;
+      }
+      handle = MPI_REQUEST_NULL;
+    }
+  });
+}
+
+// Programs call this more often than anything else, so a plain request needs no RequestList.
 int complete_one(const char* function, WaitMode wait_mode, MPI_Request* handle, int* flag,
                  MPI_Status* status) {
-  if (handle && *handle == MPI_REQUEST_NULL) {
-    return enter(function, [&] {
-      check_job();
-      required(flag, "flag") = 1;
-      fill_empty(status);
-    });
-  }
+  if (handle && needs_no_lock(*handle))
+    return complete_without_lock(function, {handle, 1}, flag, status, false);
+  Blame blame;
+  bool is_plain = true;
+  const int code = enter(function, blame.comm, [&](const char* name) {
+    Call call(name, Call::CheckLater());
+    Request* const request = handle && flag ? Request::find(call, *handle) : nullptr;
+    is_plain = request && request->is_active && !request->generalized();
+    if (!is_plain) return;
+    blame.comm = request->communicator->handle();
+    *flag = 0;
+    if (!call.until(wait_mode, [&] { return Request::from(call, *handle).done(); })) return;
+    *flag = 1;
+    report_and_retire(call, *request, *handle, blame, [&] { request->report(status); });
+  });
   int index = 0;
-  return complete_any(function, wait_mode, 1, handle, &index, flag, status);
+  return is_plain ? code : complete_any(function, wait_mode, 1, handle, &index, flag, status);
 }
 
 int complete_all(const char* function, WaitMode wait_mode, int count, MPI_Request* handles,
                  int* flag, MPI_Status* statuses, Outcome outcome = Outcome::kCompleted) {
+  if (handles && count > 0 && outcome == Outcome::kCompleted &&
+      std::all_of(handles, handles + count, needs_no_lock)) {
+    return complete_without_lock(function, {handles, handles + count}, flag, statuses, true);
+  }
   return with_requests(function, wait_mode, count, handles, [&](RequestList& requests) {
     required(flag, "flag") = 0;
     if (!requests.until_all_done()) return;

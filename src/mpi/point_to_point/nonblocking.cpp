@@ -31,6 +31,13 @@ void create_request(const char* name, Communicator& communicator, Datatype& type
   *handle = request.handle;
 }
 
+// False if it takes a request after all.
+bool complete_with_null_peer(MPI_Comm comm, bool is_receive, MPI_Request& handle) {
+  check_job();
+  handle = NullPeerHandle::of(comm, is_receive).value_or(MPI_REQUEST_NULL);
+  return handle != MPI_REQUEST_NULL;
+}
+
 template <class Work>
 int create_send(const char* function, const void* data, MPI_Count count, MPI_Datatype datatype,
                 int destination, int tag, MPI_Comm comm, MPI_Request* handle, Use use,
@@ -38,9 +45,14 @@ int create_send(const char* function, const void* data, MPI_Count count, MPI_Dat
   return enter(function, comm, [&](const char* name) {
     Communicator& communicator = Communicator::from(comm);
     Datatype& type = Datatype::of_message(datatype, count);
-    create_request(name, communicator, type, use, handle, [&] {
-      return Work{send_of(communicator, destination, tag, type.buffer(data, count), mode)};
-    });
+    required(handle, "request") = MPI_REQUEST_NULL;
+    const Buffer whole = type.buffer(data, count);
+    if (destination == MPI_PROC_NULL && use == Use::kOnce) {
+      checked_tag(tag);
+      if (complete_with_null_peer(comm, false, *handle)) return;
+    }
+    create_request(name, communicator, type, use, handle,
+                   [&] { return Work{send_of(communicator, destination, tag, whole, mode)}; });
   });
 }
 
@@ -49,8 +61,14 @@ int create_receive(const char* function, void* buffer, MPI_Count count, MPI_Data
   return enter(function, comm, [&](const char* name) {
     Communicator& communicator = Communicator::from(comm);
     Datatype& type = Datatype::of_message(datatype, count);
+    required(handle, "request") = MPI_REQUEST_NULL;
+    const Pattern pattern = pattern_of(communicator, source, tag);
+    const Buffer whole = type.buffer(buffer, count);
+    if (source == MPI_PROC_NULL && use == Use::kOnce &&
+        complete_with_null_peer(comm, true, *handle))
+      return;
     create_request(name, communicator, type, use, handle, [&] {
-      return ReceiveRequest{pattern_of(communicator, source, tag), type.buffer(buffer, count)};
+      return ReceiveRequest{pattern, whole};
     });
   });
 }
@@ -91,7 +109,7 @@ int create_send_and_receive(const char* function, Buffers buffers, const Half& o
 template <class Act>
 void act_on_request(Call& call, MPI_Request handle, MPI_Comm& errors_go_to, const Act& act) {
   Request& request = Request::from(call, handle);
-  errors_go_to = request.communicator->handle();
+  errors_go_to = request.blamed(handle);
   call.check_job();
   act(call, request);
 }

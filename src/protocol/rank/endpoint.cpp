@@ -252,6 +252,8 @@ PoolPressure Endpoint::pressure(bool program_is_away) const {
 
 std::uint64_t Endpoint::messages_delivered() const { return parts_->receiver.messages_delivered(); }
 
+std::uint64_t Endpoint::packets_received() const { return parts_->packets_received; }
+
 RankCounters Endpoint::counters() const {
   RankCounters counters = parts_->receiver.counters();
   counters.send_copy_peak_bytes = parts_->sender.kept().peak_bytes();

@@ -75,7 +75,7 @@ class RequestPool {
   std::size_t next_sweep_ = 0;
 };
 
-RequestPool& pool() {
+inline RequestPool& pool() {
   static auto& instance = *new RequestPool;
   return instance;
 }
@@ -124,7 +124,26 @@ Request& Request::create(Call& /*call*/, Communicator& communicator) {
   return request;
 }
 
+Request* Request::for_null_peer(MPI_Request handle) {
+  if (!NullPeerHandle::is_one(handle)) return nullptr;
+  const auto finished = [](Work work) {
+    return Request{.is_held_by_program = true,
+                   .is_active = true,
+                   .was_seen_done = true,
+                   .communicator = Communicator::from(MPI_COMM_WORLD),
+                   .work = std::move(work)};
+  };
+  // Never destroyed, since a program's exit handlers may still call MPI.
+  alignas(Request) static std::byte place[2 * sizeof(Request)];
+  static Request* const send =
+      new (place) Request(finished(SendRequest{.destination = MPI_PROC_NULL, .done = true}));
+  static Request* const receive =
+      new (send + 1) Request(finished(ReceiveRequest{.done = true, .matched = kFromNobody}));
+  return NullPeerHandle::is_receive(handle) ? receive : send;
+}
+
 void Request::release(Call& /*call*/) {
+  if (handle == MPI_REQUEST_NULL) return;  // it is for a null peer
   const bool is_pending = is_active && !done();
   if (is_pending && std::holds_alternative<OwnedTask>(work)) {
     fail(MPI_ERR_REQUEST, "a pending collective cannot be freed");

@@ -6,6 +6,7 @@
 
 #include "mpi/objects/request/buffer_copies.h"
 #include "mpi/objects/request/generalized_request.h"
+#include "mpi/objects/request/null_peer.h"
 #include "mpi/objects/request/request_task.h"
 #include "mpi/objects/request/transfer.h"
 
@@ -45,8 +46,16 @@ struct Request {
   // Null where from() would fail.
   static Request* find(Call& /*call*/, MPI_Request handle) {
     const std::uint32_t index = index_of(MPI_REQUEST_NULL, handle);
-    return index < by_index.size() && by_index[index]->is_held_by_program ? by_index[index]
-                                                                          : nullptr;
+    if (index >= by_index.size()) [[unlikely]]
+      return for_null_peer(handle);
+    return by_index[index]->is_held_by_program ? by_index[index] : nullptr;
+  }
+  // One of two requests that stand for all NullPeerHandles, and never change. Null for any other.
+  static Request* for_null_peer(MPI_Request handle);
+  // Whose error handler hears of it, if the program names it by this handle.
+  MPI_Comm blamed(MPI_Request given) const {
+    return NullPeerHandle::is_one(given) ? NullPeerHandle::communicator(given)
+                                         : communicator->handle();
   }
   // Frees it, or if it is pending, sees to it that it is freed some time after it is done.
   void release(Call& call);

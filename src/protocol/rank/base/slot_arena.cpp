@@ -30,6 +30,13 @@ SlotIndex SlotArena::allocate(std::uint64_t payload_bytes) {
   SLUICE_CHECK(missing <= free());
   used_ += static_cast<SlotIndex>(missing);
   peak_ = std::max(peak_, used_);
+  if (missing == 1) {
+    const SlotIndex slot = lowest_free();
+    if (slot / kWordBits == taken_.size()) taken_.push_back(0);
+    taken_[slot / kWordBits] |= bits(slot % kWordBits, 1);
+    table_[slot] = kNoSlot;
+    return slot;
+  }
   SlotIndex chain = kNoSlot;
   SlotIndex* link = &chain;
   while (missing > 0) {
@@ -45,7 +52,7 @@ SlotIndex SlotArena::allocate(std::uint64_t payload_bytes) {
   return chain;
 }
 
-SlotIndex SlotArena::lowest_free() {
+inline SlotIndex SlotArena::lowest_free() {
   while (first_open_word_ < taken_.size() && taken_[first_open_word_] == kAllBits) {
     ++first_open_word_;
   }
@@ -71,6 +78,11 @@ SlotIndex SlotArena::take_run(SlotIndex first, std::uint64_t at_most) {
 
 void SlotArena::release(SlotIndex chain) {
   first_open_word_ = std::min<std::size_t>(first_open_word_, chain / kWordBits);
+  if (chain != kNoSlot && table_[chain] == kNoSlot) {
+    taken_[chain / kWordBits] &= ~bits(chain % kWordBits, 1);
+    --used_;
+    return;
+  }
   while (chain != kNoSlot) {
     const Run run = run_at(chain);
     for (SlotIndex slot = chain, end = chain + run.slots; slot < end;) {

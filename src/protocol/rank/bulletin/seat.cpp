@@ -1,9 +1,12 @@
 #include "protocol/rank/bulletin/seat.h"
 
+#include "base/prefetch.h"
+
 namespace sluice {
 namespace {
 
 constexpr int kLengthBits = 48;
+constexpr std::size_t kCacheLine = 64;
 // A rank's word about its round is better left in its own cache, so it is seldom read.
 constexpr unsigned kLooksPerThoroughOne = 256;
 // No small change by a stray store gives a multiple of this.
@@ -130,6 +133,7 @@ void Seat::enter(Round round) {
   cell_ = (7 * round.operation + round.step) % Bulletin::kCells;
   own().round.store(context_, {round.operation, round.step});
   has_news_ = true;
+  prefetch_for_writing(&own().cells[cell_]);
 }
 
 // It is put off until the rank waits or leaves a round, since it stalls until all stores are out.
@@ -203,6 +207,10 @@ bool Seat::read_note(int rank) {
   notes_[rank] = {{data, static_cast<std::uint32_t>(place)},
                   about & ((std::uint64_t{1} << kLengthBits) - 1),
                   static_cast<Stamp>(about >> kLengthBits)};
+  // The lines of all ranks' short notes then come at once.
+  if (const std::size_t bytes = notes_[rank].data.size(); bytes <= kKiB) {
+    for (std::size_t at = 0; at < bytes; at += kCacheLine) __builtin_prefetch(data + at);
+  }
   return true;
 }
 

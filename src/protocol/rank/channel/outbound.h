@@ -68,7 +68,15 @@ class SendQueue {
     message.place = Place::kInFlight;
     in_flight_.push_back(message);
   }
-  // The same, but on a connection. The channel's ordinary path has yet to carry its envelope.
+  // For a message that has been transmitted without ever being unsent. Its copy is then added.
+  void number(OutgoingMessage& message) {
+    SLUICE_CHECK(unsent_.empty());
+    message.transmission = {next_sequence_++, generation_};
+    message.place = Place::kInFlight;
+  }
+  void add_in_flight(OutgoingMessage& copy) { in_flight_.push_back(copy); }
+  // Like transmit_oldest(), but on a connection. The channel's ordinary path has yet to carry its
+  // envelope.
   void push_oldest() {
     transmit_oldest();
     ++unannounced_;

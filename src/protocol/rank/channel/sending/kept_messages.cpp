@@ -23,7 +23,7 @@ bool KeptMessages::spare_copy_fits(const SendRequest& send) const {
   return arena_.used() + SlotArena::slots_for(send.data.bytes) <= arena_.capacity() / 4;
 }
 
-void KeptMessages::copy(SendRequest& send, const Buffer& data) {
+[[gnu::flatten]] OutgoingMessage& KeptMessages::make_copy(SendRequest& send, const Buffer& data) {
   SlotIndex chain = kNoSlot;
   void* head = send.room_for_copy;
   if (copy_fits(send)) {
@@ -40,13 +40,17 @@ void KeptMessages::copy(SendRequest& send, const Buffer& data) {
   copy->hook = {};
   copy->request = nullptr;
   copy->copy = chain;
+  if (copy->id != 0) by_id_.at(copy->id).message = copy;
+  return *copy;
+}
 
-  if (copy->place == OutgoingMessage::Place::kAwaitingClearToSend) {
+void KeptMessages::copy(SendRequest& send, const Buffer& data) {
+  OutgoingMessage& copy = make_copy(send, data);
+  if (copy.place == OutgoingMessage::Place::kAwaitingClearToSend) {
     SLUICE_MARK("send: copied after a matched probe had taken it");
   } else {
-    channels_.get(send.destination, lane_of(send.context)).out.queue.replace(send.message, *copy);
+    channels_.get(send.destination, lane_of(send.context)).out.queue.replace(send.message, copy);
   }
-  if (copy->id != 0) by_id_.at(copy->id).message = copy;
   mark_done(send);
 }
 

@@ -32,6 +32,8 @@ class KeptMessages {
   // Puts a copy in the place of the request's message, and completes the request.
   void copy(SendRequest& send) { copy(send, send.data); }
   void copy(SendRequest& send, const Buffer& data);
+  // Only the first step of that. The copy is in no queue.
+  OutgoingMessage& make_copy(SendRequest& send, const Buffer& data);
   // Puts the request back in its copy's place, unless it is known to be too late to cancel the
   // message. True if it did. The data stays in the copy, since the request's may be gone.
   bool take_back_copy(SendRequest& send);

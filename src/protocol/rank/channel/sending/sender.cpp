@@ -36,9 +36,10 @@ void Sender::start(SendRequest& send) {
   if (message.bytes >= least_pushed_bytes_ && push(channel, send)) return;
   // An eager message may be copied at any time, so no path may read its buffer.
   if (message.rendezvous) paths_.expose(send);
+  out.flush.note_message();
+  if (send_at_once(channel, send)) return;
   out.queue.add(message);
   out.hold.note_new_send(message.tag_key());
-  out.flush.note_message();
 
   // The packet leaves first, so that making the copy adds nothing to its latency.
   const bool copies = !message.rendezvous && kept_.copy_fits(send);
@@ -59,6 +60,24 @@ void Sender::start(SendRequest& send) {
     kept_.wait_for_room(send);
   }
   request_acks();
+}
+
+// Nearly every eager message finds its channel open with nothing else due, and needs no queueing.
+bool Sender::send_at_once(Channel& channel, SendRequest& send) {
+  SendQueue& queue = channel.out.queue;
+  OutgoingMessage& message = send.message;
+  if (message.rendezvous || send.data.layout || channel.out.hold.is_held() ||
+      Channels::OutputQueue::is_listed(channel) || queue.oldest_unsent() ||
+      queue.has_unannounced() || kept_.has_waiting() || !kept_.copy_fits(send) ||
+      !send_message(channel, message,
+                    {.kind = PacketKind::kMessage, .sequence = queue.next_sequence()}, true)) {
+    return false;
+  }
+  queue.number(message);
+  queue.add_in_flight(kept_.make_copy(send, send.data));
+  unacknowledged_.include(channel);
+  mark_done(send);
+  return true;
 }
 
 // A collective's receives are all waited for, so its lane needs none.

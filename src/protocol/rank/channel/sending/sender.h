@@ -56,6 +56,7 @@ class Sender {
 
   bool is_rendezvous(const SendRequest& send) const;
   bool push(Channel& channel, SendRequest& send);
+  bool send_at_once(Channel& channel, SendRequest& send);
   bool send_announcements(Channel& channel);
   bool send_messages(Channel& channel);
   bool transmit_unsent(Channel& channel);

@@ -58,10 +58,9 @@ Step swap_streams(Operation& op, std::optional<View> own, RankSet sources, Desti
 // blocks have one size, that is the note's length. Otherwise it begins with a table of their ends.
 class Dealing {
  public:
-  explicit Dealing(const Operation& op)
+  Dealing(const Operation& op, std::size_t longest)
       : ranks_(op.size()),
-        longest_(std::min(op.tuning().dealt_bytes,
-                          (Seat::kLongestNote - table_bytes()) / (ranks_ - 1))) {}
+        longest_(std::min(longest, (Seat::kLongestNote - table_bytes()) / (ranks_ - 1))) {}
 
   bool is_left_out(std::uint64_t block_bytes) const { return block_bytes > longest_; }
   static std::uint64_t length_of(const Blocks& blocks) {
@@ -133,7 +132,8 @@ void take(Operation& op, const Meeting& meeting, Transfers& transfers, int sourc
 
 // Deals out `input`, if there is one, and takes a block from each of the dealers.
 Step deal(Operation& op, const Blocks* input, RankSet dealers, Destinations to) {
-  const Dealing dealing(op);
+  // A lone dealer would keep all others waiting while it copies.
+  const Dealing dealing(op, op.tuning().dealt_bytes / (std::has_single_bit(dealers) ? 4 : 1));
   const int self = op.self();
   Meeting meeting(op);
   Transfers transfers(op, 2 * op.size());

@@ -4,7 +4,9 @@ namespace sluice::collective {
 namespace {
 
 bool has_couriers(const Team& team) {
-  return team.sites() > 2 && team.sites() <= std::min(kMostPeers, team.tuning().machine_radix);
+  static const bool off = getenv("NOCOUR");
+  return !off && team.sites() > 2 &&
+         team.sites() <= std::min(kMostPeers, team.tuning().machine_radix);
 }
 
 // The place within both sites of the ranks that exchange between them, where 0 is the first rank.

@@ -23,6 +23,12 @@ bool is_short(const Operation& op, const View& input) {
   return input.bytes() <= (op.team().sites() <= kMostPeers ? 3 : 1) * op.tuning().short_bytes;
 }
 
+// On the way to one root the tree moves no more than halving does, and spares comparing lengths.
+bool is_short_for_a_root(const Operation& op, const View& input) {
+  const bool has_few_sites = op.team().sites() > 1 && op.team().sites() <= kMostPeers;
+  return has_few_sites ? input.bytes() <= 8 * op.tuning().short_bytes : is_short(op, input);
+}
+
 std::size_t full_segment(const Operation& op, const Reduction& reduction) {
   return reduction.whole_elements(op.tuning().segment_bytes);
 }
@@ -123,7 +129,7 @@ Step reduce_by_messages(Operation& op, View input, View output, Reduction& reduc
   if (!op.can_meet() || is_short(op, input)) co_await limit_run_ahead(op);
   if (op.size() == 1) {
     op.copy_own(input, output);
-  } else if (is_short(op, input)) {
+  } else if (is_short_for_a_root(op, input)) {
     co_await reduce_short(op, input, output, reduction, root);
   } else {
     const Partition one_share(input.bytes());
