@@ -3,6 +3,7 @@
 #include "protocol/rank/collective/meeting/algorithms.h"
 #include "protocol/rank/collective/reducing/halving.h"
 #include "protocol/rank/collective/reducing/lengths.h"
+#include "protocol/rank/collective/reducing/scattering.h"
 #include "protocol/rank/collective/reducing/short_reductions.h"
 #include "protocol/rank/collective/run_ahead.h"
 #include "protocol/rank/collective/transfers.h"
@@ -183,6 +184,8 @@ Step reduce_scatter(Operation& op, View input, View output, const Partition& sha
                     Reduction& reduction) {
   SLUICE_CHECK(input.bytes() == shares.offset(op.size()));
   SLUICE_CHECK(output.bytes() == shares.bytes(op.self()));
+  if (can_halve_into_shares(op, reduction))
+    return halve_into_shares(op, input, output, shares, reduction);
   if (!meets(op, reduction) || input.bytes() > op.tuning().posted_reduction_bytes)
     return reduce_scatter_by_messages(op, input, output, shares, reduction);
   const bool is_one_chunk = input.bytes() <= 2 * op.tuning().posted_piece_bytes;

@@ -2,7 +2,6 @@
 
 #include "protocol/rank/collective/moving/spread.h"
 #include "protocol/rank/collective/reducing/canonical_order.h"
-#include "protocol/rank/collective/reducing/couriers.h"
 #include "protocol/rank/collective/transfers.h"
 
 namespace sluice::collective {
@@ -67,10 +66,7 @@ Step reduce_up(Operation& op, const Tree& tree, View input, View output, Reducti
   Partials own{{op.self(), op.self() + 1}, values.data(), input.bytes()};
   input.read(own.values);
   if (tree.children.size() > 0) co_await merge_with(op, tree.children, false, own, reduction);
-  if (tree.peers.size() > 0) {
-    const Branches peers = peers_or_couriers(op.team(), tree);
-    co_await merge_with(op, peers, true, own, reduction);
-  }
+  if (tree.peers.size() > 0) co_await merge_with(op, tree.peers, true, own, reduction);
   if (tree.parent == kNobody) {
     output.write(own.values);
     co_return;
@@ -83,12 +79,6 @@ Step reduce_up(Operation& op, const Tree& tree, View input, View output, Reducti
 Step allreduce_by_tree(Operation& op, View input, View output, Reduction& reduction) {
   const Tree tree(op.team());
   co_await reduce_up(op, tree, input, output, reduction);
-  if (const std::optional<int> other = site_served_as_courier(op.team())) {
-    const auto bytes_from = [&](int site) {
-      return bytes_of(op, op.team().site(site), input.bytes());
-    };
-    co_await serve_as_courier(op, *other, bytes_from(op.team().own_site()), bytes_from(*other));
-  }
   co_await spread(op, output, tree.parent, tree.children);
 }
 

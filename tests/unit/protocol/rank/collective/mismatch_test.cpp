@@ -172,6 +172,31 @@ TEST(DifferentLengths, AreNoticedByEveryRankOfAnAlltoallThatMayGoBySites) {
   }
 }
 
+TEST(DifferentLengths, AreNoticedByEveryRankOfAReduceScatterAmongFewSites) {
+  const Tuning small{.segment_bytes = 4 * kRanks * kWord};
+  for (const std::size_t usual : {0, 1, 3, 4, 5, 9}) {
+    for (const std::size_t odd : {0, 1, 3, 4, 5, 9}) {
+      TestJob job({{kRanks, 4}, small});
+      std::deque<Memory> data;
+      std::deque<Partition> shares;
+      for (int rank = 0; rank < kRanks; ++rank) {
+        const std::size_t count = rank == 5 ? odd : usual;
+        data.emplace_back(words_from(rank, kRanks * count), false);
+        shares.emplace_back(count * kWord);
+      }
+      Mixing mixing;
+      ASSERT_TRUE(job.run([&](Operation& op) {
+        const View all = data[op.self()].buffer();
+        return reduce_scatter(op, all, all.part(0, all.bytes() / kRanks), shares[op.self()],
+                              mixing);
+      }));
+      for (int rank = 0; rank < kRanks; ++rank) {
+        EXPECT_EQ(job.mismatch(rank) == Mismatch::kNone, usual == odd) << usual << " " << odd;
+      }
+    }
+  }
+}
+
 // With 17 ranks, the lengths are compared before the data moves.
 TEST(DifferentLengths, AreNoticedByEveryRankOfAShortScan) {
   for (const Reducer reducer : {scan, exclusive_scan}) {

@@ -74,7 +74,6 @@ class TestJob::Rank final : public Port {
     ++traffic.messages;
     if (is_local(header.destination)) return;
     ++traffic.messages_between_machines;
-    ++traffic.messages_out_of_machine[header.source];
     traffic.bytes_into_machine[job_.plan_.shape.node_of(header.destination)] += header.amount;
   }
 
@@ -121,8 +120,7 @@ TestJob::~TestJob() = default;
 
 bool TestJob::run(const Program& program, int times) {
   program_ = &program;
-  traffic_ = {.messages_out_of_machine = std::vector<std::uint64_t>(plan_.shape.ranks),
-              .bytes_into_machine = std::vector<std::uint64_t>(plan_.shape.nodes)};
+  traffic_ = {.bytes_into_machine = std::vector<std::uint64_t>(plan_.shape.nodes)};
   for (int rank = 0; rank < size(); ++rank) {
     members_[rank]->operations_left = rank == held_back_ ? 0 : times;
     wake(*members_[rank]);

@@ -26,7 +26,6 @@ struct JobPlan {
 struct Traffic {
   std::uint64_t messages = 0;
   std::uint64_t messages_between_machines = 0;
-  std::vector<std::uint64_t> messages_out_of_machine;  // by each rank of the job
   std::vector<std::uint64_t> bytes_into_machine;
 };
 

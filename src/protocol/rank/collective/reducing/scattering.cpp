@@ -1,0 +1,80 @@
+#include "protocol/rank/collective/reducing/scattering.h"
+
+#include "protocol/rank/collective/reducing/lengths.h"
+#include "protocol/rank/collective/transfers.h"
+#include "protocol/rank/collective/tree.h"
+
+namespace sluice::collective {
+namespace {
+
+constexpr int kMostRanks = 64;
+
+// The canonical order joins neighbours first, so the first round parts the even shares from the
+// odd.
+int share_at(int place, int ranks) {
+  int share = 0;
+  for (int bit = 1; bit < ranks; bit *= 2) share = 2 * share + ((place & bit) != 0);
+  return share;
+}
+
+// Reduces the same stretch of every share.
+Step halve_pieces(Operation& op, View input, View output, const Partition& shares,
+                  Reduction& reduction, std::uint64_t offset, std::size_t most) {
+  const auto piece_of = [&](const View& share) {
+    return share.part_up_to(std::min(offset, share.bytes()), most);
+  };
+  const auto piece_at = [&](int place) {
+    const int share = share_at(place, op.size());
+    return piece_of(input.part(shares.offset(share), shares.bytes(share)));
+  };
+  std::array<std::size_t, kMostRanks + 1> starts{};
+  for (int place = 0; place < op.size(); ++place)
+    starts[place + 1] = starts[place] + piece_at(place).bytes();
+  const Scratch work(op.pool(), starts[op.size()]);
+  const int first_kept = op.self() % 2 * op.size() / 2;
+  const Scratch arrival(op.pool(), starts[first_kept + op.size() / 2] - starts[first_kept]);
+  for (int place = 0; place < op.size(); ++place) piece_at(place).read(work.data() + starts[place]);
+
+  Transfers transfers(op, 2);
+  int first = 0;
+  for (int distance = 1, places = op.size() / 2; places > 0; distance *= 2, places /= 2) {
+    const auto half_from = [&](int place) {
+      return View(work.data() + starts[place], starts[place + places] - starts[place]);
+    };
+    const bool is_upper = (op.self() & distance) != 0;
+    const View given = half_from(is_upper ? first : first + places);
+    if (is_upper) first += places;
+    const View kept = half_from(first);
+    transfers.receive(op.self() ^ distance, {arrival.data(), kept.bytes()});
+    transfers.send(op.self() ^ distance, given);
+    co_await transfers.finish();
+    if (!op.is_sound()) continue;
+    reduction.combine(is_upper ? arrival.data() : kept.data(),
+                      is_upper ? kept.data() : arrival.data(), kept.data(), kept.bytes());
+  }
+  if (op.is_sound()) piece_of(output).write(work.data() + starts[first]);
+}
+
+}  // namespace
+
+bool can_halve_into_shares(const Operation& op, const Reduction& reduction) {
+  return op.team().sites() > 1 && op.team().sites() <= kMostPeers && op.size() <= kMostRanks &&
+         std::has_single_bit(static_cast<unsigned>(op.size())) &&
+         reduction.element_bytes() <= op.tuning().segment_bytes / op.size();
+}
+
+Step halve_into_shares(Operation& op, View input, View output, const Partition& shares,
+                       Reduction& reduction) {
+  const std::size_t piece = reduction.whole_elements(op.tuning().segment_bytes / op.size());
+  std::uint64_t longest = 0;
+  for (int rank = 0; rank < op.size(); ++rank) longest = std::max(longest, shares.bytes(rank));
+  co_await halve_pieces(op, input, output, shares, reduction, 0, piece);
+  // Only a first piece that is full leaves the lengths in doubt.
+  if (op.is_sound() && longest >= piece) co_await compare_lengths(op, input.bytes());
+  if (!op.is_sound()) co_return;
+  for (std::uint64_t offset = piece; offset < longest; offset += piece) {
+    co_await halve_pieces(op, input, output, shares, reduction, offset, piece);
+  }
+}
+
+}  // namespace sluice::collective
