@@ -61,6 +61,8 @@ def parse_arguments() -> argparse.Namespace:
                         help="where openmpi5/ and mpich5/ are installed, each with its mpi4py")
     parser.add_argument("--baseline", type=Path, metavar="BUILD",
                         help="also run the Sluice in this build folder of another checkout")
+    parser.add_argument("--peers-from", type=Path, metavar="FILE",
+                        help="take the peers' times from an earlier --output, and run only Sluice")
     parser.add_argument("--timeout", type=float, default=120, help="seconds for one run")
     parser.add_argument("--output", type=Path, default=BUILD.parent / "out/survey.json")
     arguments = parser.parse_args()
@@ -75,7 +77,7 @@ def chosen_libraries(arguments: argparse.Namespace) -> list[Any]:
     libraries: list[Any] = [Sluice("sluice")]
     if arguments.baseline:
         libraries.append(Sluice("baseline", arguments.baseline.resolve()))
-    for name in arguments.peers.split(","):
+    for name in [] if arguments.peers_from else arguments.peers.split(","):
         if name not in peers:
             sys.exit(f"--peers takes some of {','.join(peers)}")
         if peers[name].installed():
@@ -166,6 +168,12 @@ def measure_all(arguments: argparse.Namespace) -> tuple[Times, list[str]]:
     return times, failed
 
 
+def add_peers(times: Times, earlier: list[dict[str, Any]]) -> None:
+    for entry in earlier:
+        if (key := (entry["nodes"], entry["row"])) in times:
+            times[key].update({name: us for name, us in entry["us"].items() if name not in OURS})
+
+
 def scores_of(contender: str, times: Times) -> list[Score]:
     scores = []
     for (nodes, row), by_name in times.items():
@@ -187,7 +195,9 @@ def summary(scores: list[Score]) -> str:
 
 def main() -> int:
     arguments = parse_arguments()
+    earlier = json.loads(arguments.peers_from.read_text()) if arguments.peers_from else []
     times, failed = measure_all(arguments)
+    add_peers(times, earlier)
     arguments.output.parent.mkdir(parents=True, exist_ok=True)
     arguments.output.write_text(json.dumps(
         [{"nodes": nodes, "row": row, "us": by_name} for (nodes, row), by_name in times.items()]))

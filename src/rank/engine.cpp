@@ -202,7 +202,27 @@ void Engine::catch_up(FunctionRef<bool()> has_enough) try {
   on_out_of_memory();
 }
 
-void Engine::leave_call() try {
+void Engine::leave_call() {
+  const bool has_nothing_to_hand_over =
+      !tasks_.has_unfinished() && !tasks_are_handed_over_ && !rdma_ && idle_threads_ == 0;
+  if (!has_nothing_to_hand_over || !is_at_rest() ||
+      (inbox_.has_packet() && inbox_.next_kind() != PacketKind::kMessage)) {
+    return leave_busy_call();
+  }
+  port_.rendezvous().on_leave();
+  release_mutex();
+}
+
+inline void Engine::release_mutex() {
+  publish_receiving();
+  // Releasing the mutex also orders this store before the load that follows.
+  board_.is_in_call.store(mutex_.threads_in_calls() > 1, std::memory_order_relaxed);
+  mutex_.leave();
+  // Whoever asked for attention during the call left the progress thread asleep.
+  if (board_.needs_attention.load()) board_.demand_attention();
+}
+
+[[gnu::noinline]] void Engine::leave_busy_call() try {
   // A message may as well stay in the inbox: if its receive comes soon, that saves it a copy.
   const auto can_wait = [&] {
     return !tasks_.has_unfinished() && inbox_.next_kind() == PacketKind::kMessage;
@@ -222,12 +242,7 @@ void Engine::leave_call() try {
   }
   leave_rdma();
   wake_other_waiters();
-  publish_receiving();
-  // Releasing the mutex also orders this store before the load that follows.
-  board_.is_in_call.store(mutex_.threads_in_calls() > 1, std::memory_order_relaxed);
-  mutex_.leave();
-  // Whoever asked for attention during the call left the progress thread asleep.
-  if (board_.needs_attention.load()) board_.demand_attention();
+  release_mutex();
   if (next_look != kNever && look_in_at_.exchange(next_look) == kNever) board_.progress_bell.ring();
 } catch (const std::bad_alloc&) {
   on_out_of_memory();
@@ -258,8 +273,11 @@ void Engine::publish_receiving() {
 }
 
 // Reads the inbox until has_enough(), and then sends what is due.
-bool Engine::progress(FunctionRef<bool()> has_enough) {
-  if (!inbox_.has_packet() && is_at_rest()) return false;
+inline bool Engine::progress(FunctionRef<bool()> has_enough) {
+  return (inbox_.has_packet() || !is_at_rest()) && make_progress(has_enough);
+}
+
+bool Engine::make_progress(FunctionRef<bool()> has_enough) {
   bool progressed = false;
   if (board_.needs_attention.load() && board_.needs_attention.exchange(false)) {
     const std::uint32_t recoveries = attachment_.segment().recoveries_of(attachment_.index());

@@ -118,10 +118,13 @@ class Engine {
 
  private:
   [[gnu::cold]] bool learn_of_failure() const;
+  void leave_busy_call();
+  void release_mutex();
   bool is_at_rest() const;
   bool has_packet_soon() const;
   bool has_note_soon();
   bool progress(FunctionRef<bool()> has_enough);
+  bool make_progress(FunctionRef<bool()> has_enough);
   bool read_inbox(FunctionRef<bool()> has_enough);
   void read_what_cannot_wait(FunctionRef<bool()> has_enough);
   bool pump();

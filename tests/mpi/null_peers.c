@@ -1,4 +1,4 @@
-/* Nonblocking sends and receives with MPI_PROC_NULL, whose handles stand for no request. */
+/* Nonblocking sends and receives with MPI_PROC_NULL, which need no lock. */
 #include "check.h"
 
 static int word = 7;
@@ -57,6 +57,15 @@ static void test_beside_real_requests(void) {
   }
 }
 
+static void test_very_many(void) {
+  enum { kMany = 1000 };
+  MPI_Request requests[kMany];
+  MPI_Status statuses[kMany];
+  for (int i = 0; i < kMany; i += 2) start_both(WORLD, &requests[i]);
+  MPI_Waitall(kMany, requests, statuses);
+  for (int i = 0; i < kMany; i += 2) check_from_nobody(&statuses[i]);
+}
+
 /* The world's handler would end the job. */
 static void test_errors_go_to_their_communicator(void) {
   MPI_Comm lenient;
@@ -77,6 +86,7 @@ int main(void) {
   start_test(MPI_THREAD_SINGLE);
   RUN(test_every_call_completes_them);
   RUN(test_beside_real_requests);
+  RUN(test_very_many);
   if (is_sluice()) RUN(test_errors_go_to_their_communicator);
   return MPI_Finalize();
 }

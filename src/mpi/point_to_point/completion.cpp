@@ -24,6 +24,7 @@ void report_and_retire(Call& call, Request& request, MPI_Request& handle, Blame&
   const auto retire = [&] {
     if (request.is_persistent) return void(request.is_active = false);
     request.release(call);
+    NullPeerHandle::release(handle);
     handle = MPI_REQUEST_NULL;
   };
   try {
@@ -286,8 +287,7 @@ bool needs_no_lock(MPI_Request handle) {
   return handle == MPI_REQUEST_NULL || NullPeerHandle::is_one(handle);
 }
 
-// Programs poll requests that they have completed long ago, and wait for neighbours that they do
-// not have.
+// At the edges of a grid, programs wait for neighbours that they do not have.
 int complete_without_lock(const char* function, std::span<MPI_Request> handles, int* flag,
                           MPI_Status* statuses, bool sets_errors) {
   MPI_Comm comm = MPI_COMM_WORLD;
@@ -297,22 +297,21 @@ int complete_without_lock(const char* function, std::span<MPI_Request> handles, 
     check_job();
     required(flag, "flag") = 1;
     for (MPI_Request& handle : handles) {
+      if (!needs_no_lock(handle)) fail(MPI_ERR_REQUEST, "a request is in the list twice");
       if (is_wanted(statuses)) {
         handle == MPI_REQUEST_NULL ? fill_empty(statuses)
                                    : NullPeerHandle::report(handle, statuses);
         if (sets_errors) statuses->MPI_ERROR = MPI_SUCCESS;
         ++statuses;
       }
-      handle = MPI_REQUEST_NULL;
+      NullPeerHandle::release(std::exchange(handle, MPI_REQUEST_NULL));
     }
   });
 }
 
 // Programs call this more often than anything else, so a plain request needs no RequestList.
-int complete_one(const char* function, WaitMode wait_mode, MPI_Request* handle, int* flag,
-                 MPI_Status* status) {
-  if (handle && needs_no_lock(*handle))
-    return complete_without_lock(function, {handle, 1}, flag, status, false);
+[[gnu::noinline]] int complete_plain(const char* function, WaitMode wait_mode, MPI_Request* handle,
+                                     int* flag, MPI_Status* status) {
   Blame blame;
   bool is_plain = true;
   const int code = enter(function, blame.comm, [&](const char* name) {
@@ -328,6 +327,19 @@ int complete_one(const char* function, WaitMode wait_mode, MPI_Request* handle, 
   });
   int index = 0;
   return is_plain ? code : complete_any(function, wait_mode, 1, handle, &index, flag, status);
+}
+
+// Programs poll requests that they have completed long ago.
+inline int complete_one(const char* function, WaitMode wait_mode, MPI_Request* handle, int* flag,
+                        MPI_Status* status) {
+  if (!handle || !needs_no_lock(*handle))
+    return complete_plain(function, wait_mode, handle, flag, status);
+  if (*handle != MPI_REQUEST_NULL || !flag || !is_running() || runtime().has_failed()) {
+    return complete_without_lock(function, {handle, 1}, flag, status, false);
+  }
+  *flag = 1;
+  fill_empty(status);
+  return MPI_SUCCESS;
 }
 
 int complete_all(const char* function, WaitMode wait_mode, int count, MPI_Request* handles,

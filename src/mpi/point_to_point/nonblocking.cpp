@@ -34,7 +34,7 @@ void create_request(const char* name, Communicator& communicator, Datatype& type
 // False if it takes a request after all.
 bool complete_with_null_peer(MPI_Comm comm, bool is_receive, MPI_Request& handle) {
   check_job();
-  handle = NullPeerHandle::of(comm, is_receive).value_or(MPI_REQUEST_NULL);
+  handle = NullPeerHandle::make(comm, is_receive).value_or(MPI_REQUEST_NULL);
   return handle != MPI_REQUEST_NULL;
 }
 
@@ -282,6 +282,7 @@ SLUICE_MPI(Request_free)(MPI_Request* handle) {
       if (request.done()) to_tell = *generalized;
     }
     request.release(call);
+    NullPeerHandle::release(*handle);
     *handle = MPI_REQUEST_NULL;
   });
   if (must_wait && code == MPI_SUCCESS) return PMPI_Wait(handle, MPI_STATUS_IGNORE);

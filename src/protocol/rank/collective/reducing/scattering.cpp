@@ -31,26 +31,37 @@ Step halve_pieces(Operation& op, View input, View output, const Partition& share
   for (int place = 0; place < op.size(); ++place)
     starts[place + 1] = starts[place] + piece_at(place).bytes();
   const Scratch work(op.pool(), starts[op.size()]);
-  const int first_kept = op.self() % 2 * op.size() / 2;
-  const Scratch arrival(op.pool(), starts[first_kept + op.size() / 2] - starts[first_kept]);
   for (int place = 0; place < op.size(); ++place) piece_at(place).read(work.data() + starts[place]);
 
-  Transfers transfers(op, 2);
+  Transfers transfers(op, 2 * kMostPeers);
   int first = 0;
-  for (int distance = 1, places = op.size() / 2; places > 0; distance *= 2, places /= 2) {
-    const auto half_from = [&](int place) {
+  for (int distance = 1, width = 0; distance < op.size(); distance *= width) {
+    // The last two rounds are those between machines, and one costs about as much as both.
+    width = op.size() == distance * kMostPeers ? kMostPeers : 2;
+    const int places = op.size() / distance / width;
+    const auto part_for = [&](int member) {
+      const int place = first + share_at(member, width) * places;
       return View(work.data() + starts[place], starts[place + places] - starts[place]);
     };
-    const bool is_upper = (op.self() & distance) != 0;
-    const View given = half_from(is_upper ? first : first + places);
-    if (is_upper) first += places;
-    const View kept = half_from(first);
-    transfers.receive(op.self() ^ distance, {arrival.data(), kept.bytes()});
-    transfers.send(op.self() ^ distance, given);
+    const int own = op.self() / distance % width;
+    const std::size_t bytes = part_for(own).bytes();
+    const Scratch arrivals(op.pool(), (width - 1) * bytes);
+    const auto value_of = [&](int member) {
+      return member == own ? part_for(own).data()
+                           : arrivals.data() + (member - (member > own)) * bytes;
+    };
+    for (int step = 1; step < width; ++step) {
+      transfers.receive(op.self() ^ step * distance, {value_of(own ^ step), bytes});
+      transfers.send(op.self() ^ step * distance, part_for(own ^ step));
+    }
     co_await transfers.finish();
-    if (!op.is_sound()) continue;
-    reduction.combine(is_upper ? arrival.data() : kept.data(),
-                      is_upper ? kept.data() : arrival.data(), kept.data(), kept.bytes());
+    for (int span = 1; span < width && op.is_sound(); span *= 2) {
+      for (int left = 0; left < width; left += 2 * span) {
+        reduction.combine(value_of(left + span - 1), value_of(left + 2 * span - 1),
+                          value_of(2 * span == width ? own : left + 1), bytes);
+      }
+    }
+    first += share_at(own, width) * places;
   }
   if (op.is_sound()) piece_of(output).write(work.data() + starts[first]);
 }
