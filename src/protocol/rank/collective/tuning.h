@@ -37,8 +37,8 @@ struct Tuning {
   std::size_t bundled_gather_bytes = 2 * kKiB;
   std::size_t bundled_allgather_bytes = 8 * kKiB;
   std::size_t bundled_alltoall_bytes = 256;
-  // Up to here, larger ones are bundled for each site. Beyond it that only adds a copy.
-  std::size_t alltoall_by_sites_bytes = 4 * kKiB;
+  // A message costs about as much as passing this much through one more rank.
+  std::size_t message_cost_bytes = 4 * kKiB;
 
   // In an exchange within a site, a handshake costs less than keeping a copy of this much.
   std::size_t uncopied_bytes = 32 * kKiB;

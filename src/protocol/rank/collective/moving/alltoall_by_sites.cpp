@@ -5,12 +5,13 @@
 namespace sluice::collective {
 namespace {
 
-std::uint64_t sites_in_a_round(const Operation& op, std::uint64_t block_bytes) {
+int sites_in_a_round(const Operation& op, std::uint64_t block_bytes) {
   int widest = 0;
   for (int site = 0; site < op.team().sites(); ++site) {
     widest = std::max(widest, op.team().site(site).size());
   }
-  return op.tuning().segment_bytes / 2 / (widest * block_bytes);
+  const std::uint64_t fitting = op.tuning().segment_bytes / 2 / (widest * block_bytes);
+  return static_cast<int>(std::min<std::uint64_t>(fitting, op.team().sites()));
 }
 
 // Two sites deal with each other in the turn that is the sum of their numbers. So both do it at the
@@ -109,13 +110,18 @@ bool has_sites_worth_bundling(const Operation& op) {
 
 bool are_worth_bundling_by_sites(const Operation& op, const Blocks& blocks) {
   const std::uint64_t bytes = blocks.block(0).bytes();
-  return bytes <= op.tuning().alltoall_by_sites_bytes && sites_in_a_round(op, bytes) > 0;
+  const int together = sites_in_a_round(op, bytes);
+  if (together == 0) return false;
+  // Each block is copied once more, and in return has only a share of two messages.
+  const double messages_saved = 1 - 1.0 / together - 1.0 * op.team().sites() / op.size();
+  return static_cast<double>(bytes) <=
+         messages_saved * static_cast<double>(op.tuning().message_cost_bytes);
 }
 
 Step alltoall_by_sites(Operation& op, const Blocks& input, const Blocks& output) {
   const std::size_t bytes = output.block(0).bytes();
   const int sites = op.team().sites();
-  const auto turns = static_cast<int>(std::min<std::uint64_t>(sites_in_a_round(op, bytes), sites));
+  const int turns = sites_in_a_round(op, bytes);
   for (int first = 0; first < sites; first += turns) {
     const Round round{op.team(), first, std::min(first + turns, sites)};
     const Scratch held(op.pool(), round.own().size() * round.targets_of(round.own_place()) * bytes);

@@ -135,13 +135,10 @@ TEST(DifferentLengths, AreNoticedWhereverTheSegmentsEnd) {
   }
 }
 
-// Up to 3 words go by sites in one round, and up to 6 in several. More go directly.
+// Up to 2 words go by sites in one round, and up to 6 in several. More go directly.
 TEST(DifferentLengths, AreNoticedByEveryRankOfAnAlltoallThatMayGoBySites) {
-  constexpr JobShape kShape{11, 3};
-  const Tuning tuning{.segment_bytes = 72 * kWord,
-                      .bundled_alltoall_bytes = kWord,
-                      .alltoall_by_sites_bytes = 6 * kWord,
-                      .window = 2};
+  constexpr JobShape kShape{17, 5};
+  const Tuning tuning{.segment_bytes = 96 * kWord, .bundled_alltoall_bytes = kWord, .window = 2};
   const auto expect_all_to_notice = [&](int odd_rank, std::size_t usual, std::size_t odd_input,
                                         std::size_t odd_output) {
     SCOPED_TRACE(testing::Message() << "rank " << odd_rank << " sends " << odd_input

@@ -114,6 +114,26 @@ TEST_P(CollectiveResults, LargeTeams) {
   check({{200, 25}, kMiniature}, {quadratic ? 3U : 300U});
 }
 
+// The members are random runs of ranks, so that the sites differ much in size.
+TEST(AlltoallBySites, IsRightForAnySitesAndNumberOfRounds) {
+  for (unsigned seed = 1; seed <= 60; ++seed) {
+    std::mt19937 random(seed);
+    JobPlan plan{{84, 7}, kMiniature, {}, 64 * kKiB, 64, seed};
+    plan.tuning.segment_bytes = 4 * kKiB;
+    if (seed % 2 == 0) plan.tuning.send_mode = SendMode::kSynchronous;
+    for (RankId first = 0; first < 84; first += 12) {
+      for (auto place = static_cast<int>(random() % 12); place < 12; ++place) {
+        plan.members.push_back(first + place);
+      }
+    }
+    Trial trial(plan);
+    for (const std::size_t count : {3, 5, 7, 10}) {
+      SCOPED_TRACE(fmt::format("count {}, seed {}", count, seed));
+      ASSERT_NO_FATAL_FAILURE(trial.alltoall(count));
+    }
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, CollectiveResults,
                          testing::Values(Kind{"Broadcast", &Trial::broadcast, false},
                                          Kind{"Reduce", &Trial::reduce, false},
