@@ -27,7 +27,7 @@ std::optional<SeatHold> Bulletins::take_seat(ContextId context, std::span<const 
   const std::uint64_t number = context / 2 + 1;
   if (memory_.empty() || number >= Tenancy::kNumbers) return SeatHold();
   // Once a hall has admitted the rank, it is too late to run out of memory.
-  auto seat = std::make_unique<Seat>(context, members, self, nudge_);
+  auto seat = std::make_shared<Seat>(context, members, self, nudge_);
   for (int hall = 0; hall < BulletinMemory::kHalls; ++hall) {
     const Answer answer = ask_for(memory_.tenancy(hall), number, memory_.ranks());
     if (answer == Answer::kRefused) continue;
@@ -35,7 +35,7 @@ std::optional<SeatHold> Bulletins::take_seat(ContextId context, std::span<const 
     seat->place_in(memory_, hall);
     seats_[hall] = std::move(seat);
     halls_used_ = std::max<std::size_t>(halls_used_, hall + 1);
-    return SeatHold(seats_[hall].get());
+    return SeatHold(seats_[hall].get(), {seats_[hall]});
   }
   return SeatHold();
 }

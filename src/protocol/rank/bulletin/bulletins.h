@@ -8,8 +8,13 @@
 
 namespace sluice {
 
+// A communicator that is never freed may outlive MPI_Finalize, and so the shared memory.
 struct LeaveSeat {
-  void operator()(Seat* seat) const { seat->leave(); }
+  void operator()(Seat* /*seat*/) const {
+    if (const std::shared_ptr<Seat> living = seat.lock()) living->leave();
+  }
+
+  std::weak_ptr<Seat> seat;
 };
 using SeatHold = std::unique_ptr<Seat, LeaveSeat>;
 
@@ -36,10 +41,10 @@ class Bulletins {
   void describe(EndpointStatus& status) const;
 
  private:
-  std::span<const std::unique_ptr<Seat>> used() const { return {seats_.data(), halls_used_}; }
+  std::span<const std::shared_ptr<Seat>> used() const { return {seats_.data(), halls_used_}; }
 
   std::size_t halls_used_ = 0;
-  std::array<std::unique_ptr<Seat>, BulletinMemory::kHalls> seats_;  // they outlive their teams
+  std::array<std::shared_ptr<Seat>, BulletinMemory::kHalls> seats_;  // they outlive their teams
   BulletinMemory memory_;
   std::function<void(RankId)> nudge_;
 };

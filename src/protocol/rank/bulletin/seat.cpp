@@ -32,13 +32,12 @@ void Seat::place_in(const BulletinMemory& memory, int hall) {
 // The others may still be reading this rank's notes, so a team leaves as a whole.
 void Seat::leave() {
   std::atomic<std::uint64_t>& departures = bulletins_[0]->departures;
-  Scrambled<Tenancy>& tenancy = *tenancy_;
   const auto size = static_cast<std::uint64_t>(size_);
-  is_taken_.store(false);  // from now on another thread may replace this object
+  is_taken_.store(false);
   if ((departures += kOneDeparture) != size * kOneDeparture) return;
   departures.store(0);
-  for (Tenancy seen = tenancy.load();
-       !tenancy.compare_exchange(seen, {seen.tenant, seen.newest, seen.ranks - size});) {
+  for (Tenancy seen = tenancy_->load();
+       !tenancy_->compare_exchange(seen, {seen.tenant, seen.newest, seen.ranks - size});) {
   }
 }
 

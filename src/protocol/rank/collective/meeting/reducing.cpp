@@ -18,6 +18,8 @@ class Combiner {
         stride_((tile_ + kCacheLine - 1) / kCacheLine * kCacheLine),
         tiles_(op.pool(), stride_ * std::bit_width(static_cast<unsigned>(op.size()))) {}
 
+  // Slices that are multiples of this share few cache lines.
+  std::size_t grain() const { return reduction_.whole_elements(kCacheLine); }
   // Of the first so many ranks, from this offset in their notes.
   void combine(int ranks, std::size_t offset, const View& out) {
     for (std::size_t done = 0; done < out.bytes(); done += tile_) {
@@ -73,6 +75,36 @@ bool check_notes(Operation& op, const Meeting& meeting, int ranks, std::uint64_t
   return op.is_sound();
 }
 
+// Each rank combines a slice of the chunk, and posts that in a second round. `result` is for the
+// part of the chunk that this rank wants.
+Step share_work(Operation& op, Meeting& meeting, Combiner& combiner, std::uint64_t length,
+                Stretch chunk, Stretch wanted, View result) {
+  const std::size_t grain = combiner.grain();
+  const std::size_t slice_bytes =
+      (chunk.bytes() + op.size() * grain - 1) / (op.size() * grain) * grain;
+  const auto slice_of = [&](int rank) {
+    const std::uint64_t first = chunk.first + rank * slice_bytes;
+    return chunk.within({first, first + slice_bytes});
+  };
+  const Scratch combined(op.pool(), slice_bytes);
+  const View own(combined.data(), slice_of(op.self()).bytes());
+  combiner.combine(op.size(), op.self() * slice_bytes, own);
+  meeting.next_round();
+  co_await meeting.room(own.bytes());
+  own.read(meeting.draft().data());
+  meeting.post(length);
+  for (int shift = 0; shift < op.size(); ++shift) {
+    const int rank = (op.self() + shift) % op.size();
+    const Stretch slice = slice_of(rank);
+    const Stretch part = slice.within(wanted);
+    if (part.bytes() == 0) continue;
+    co_await meeting.notes(Meeting::only(rank));
+    if (!check_note(op, meeting, rank, length, slice.bytes())) break;
+    result.part(part.first - wanted.first, part.bytes())
+        .write(meeting.note(rank).data.data() + (part.first - slice.first));
+  }
+}
+
 }  // namespace
 
 Step compare_lengths(Operation& op, std::uint64_t bytes) {
@@ -89,25 +121,19 @@ bool has_short_elements(const Reduction& reduction) {
   return reduction.element_bytes() <= kTileBytes;
 }
 
-// The vector goes through in chunks. If the work is shared, each rank combines a slice of the chunk
-// and posts that in a second round. A rank that finds a mismatch leaves, which the others notice.
+// The vector goes through in chunks. A rank that finds a mismatch leaves, which the others notice.
 Step reduce(Operation& op, View input, Wish wish, Reduction& reduction, Work work) {
   const std::uint64_t length = input.bytes();
   const std::size_t most = 2 * op.tuning().posted_piece_bytes;
   const std::size_t chunk_bytes = length <= most ? length : reduction.whole_elements(most);
   const Stretch wanted{wish.offset, wish.offset + wish.output.bytes()};
-  const auto place_of = [&](Stretch part) {
-    return wish.output.part(part.first - wish.offset, part.bytes());
-  };
-  const std::size_t grain = work == Work::kShared ? reduction.whole_elements(kCacheLine) : 0;
-  const auto slice_bytes_of = [&](std::size_t bytes) {
-    return grain == 0 ? 0 : (bytes + op.size() * grain - 1) / (op.size() * grain) * grain;
-  };
   Meeting meeting(op);
   Combiner combiner(op, meeting, reduction, chunk_bytes);
-  const Scratch combined(op.pool(), slice_bytes_of(chunk_bytes));
+  // Each write to a GPU's memory is slow, so a scattered output gets a chunk's result in one.
+  std::optional<Scratch> staged;
+  if (!wish.output.is_contiguous()) staged.emplace(op.pool(), chunk_bytes);
   co_await meeting.turn();
-  for (Stretch chunk{0, chunk_bytes}; op.is_sound();
+  for (Stretch chunk{0, chunk_bytes};;
        chunk = {chunk.end, std::min(chunk.end + chunk_bytes, length)}) {
     co_await meeting.room(chunk.bytes());
     input.part(chunk.first, chunk.bytes()).read(meeting.draft().data());
@@ -117,31 +143,17 @@ Step reduce(Operation& op, View input, Wish wish, Reduction& reduction, Work wor
     co_await meeting.notes(Meeting::first(ranks));
     if (!check_notes(op, meeting, ranks, length, chunk.bytes())) break;
 
-    if (work == Work::kEachForItself) {
-      const Stretch part = chunk.within(wanted);
-      if (wish.ranks > 0) combiner.combine(wish.ranks, part.first - chunk.first, place_of(part));
+    const Stretch part = chunk.within(wanted);
+    const View place =
+        wish.output.part(part.first - wish.offset, wish.ranks > 0 ? part.bytes() : 0);
+    const View result = staged ? View(staged->data(), place.bytes()) : place;
+    if (work == Work::kShared) {
+      co_await share_work(op, meeting, combiner, length, chunk, part, result);
+      if (!op.is_sound()) break;
     } else {
-      const std::size_t slice_bytes = slice_bytes_of(chunk.bytes());
-      const auto slice_of = [&](int rank) {
-        return chunk.within(
-            {chunk.first + rank * slice_bytes, chunk.first + (rank + 1) * slice_bytes});
-      };
-      const View own(combined.data(), slice_of(op.self()).bytes());
-      combiner.combine(op.size(), op.self() * slice_bytes, own);
-      meeting.next_round();
-      co_await meeting.room(own.bytes());
-      own.read(meeting.draft().data());
-      meeting.post(length);
-      for (int shift = 0; shift < op.size(); ++shift) {
-        const int rank = (op.self() + shift) % op.size();
-        const Stretch slice = slice_of(rank);
-        const Stretch part = slice.within(wanted);
-        if (part.bytes() == 0) continue;
-        co_await meeting.notes(Meeting::only(rank));
-        if (!check_note(op, meeting, rank, length, slice.bytes())) break;
-        place_of(part).write(meeting.note(rank).data.data() + (part.first - slice.first));
-      }
+      combiner.combine(wish.ranks, part.first - chunk.first, result);
     }
+    if (staged) place.write(staged->data());
     if (chunk.end == length) break;
     meeting.next_round();
   }

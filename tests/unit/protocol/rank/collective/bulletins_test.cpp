@@ -65,6 +65,13 @@ TEST_F(Halls, GoToAllMembersOrToNone) {
   }
 }
 
+TEST_F(Halls, AreLeftAloneByATeamThatOutlivesItsEndpoint) {
+  SeatHold seat = ask(1, {0, 1}, 0);
+  ranks_.clear();
+  seat.reset();
+  EXPECT_EQ(memory_.bulletin(0, 0).departures.load(), 0);
+}
+
 TEST_F(Halls, AreRefusedWhenAStrayStoreHasHitTheirDoor) {
   std::memset(mapping_.bytes().data(), 0, sizeof(std::uint64_t));
   EXPECT_FALSE(ranks_[0].take_seat(1, Members{0, 1}, 0).has_value());
