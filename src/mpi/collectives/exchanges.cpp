@@ -46,6 +46,7 @@ class Alltoall final : public Collective {
     // Any block, since a rank's own is often empty. Even ones begin together if the first do.
     const int blocks = output_.is_uniform() ? 1 : communicator.peers().size();
     for (int rank = 0; rank < blocks; ++rank) {
+      if (input_.partition().bytes(rank) == 0) continue;
       if (begin_together(input_.block(rank), output_.block(rank))) fail_aliased();
     }
   }

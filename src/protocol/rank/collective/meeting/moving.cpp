@@ -68,7 +68,9 @@ class Dealing {
   }
 
   std::size_t bytes_of(const Blocks& blocks, int dealer) const {
-    std::size_t sum = blocks.is_uniform() ? 0 : table_bytes();
+    if (blocks.is_uniform())
+      return is_left_out(length_of(blocks)) ? 0 : (ranks_ - 1) * length_of(blocks);
+    std::size_t sum = table_bytes();
     for (int rank = 0; rank < ranks_; ++rank) {
       const std::uint64_t bytes = blocks.partition().bytes(rank);
       if (rank != dealer && !is_left_out(bytes)) sum += bytes;
@@ -77,16 +79,10 @@ class Dealing {
   }
 
   void write(const Blocks& blocks, int dealer, std::byte* note) const {
-    auto end = static_cast<Entry>(blocks.is_uniform() ? 0 : table_bytes());
-    for (int rank = 0; rank < ranks_; ++rank) {
-      const std::uint64_t bytes = rank == dealer ? 0 : blocks.partition().bytes(rank);
-      if (bytes > 0 && !is_left_out(bytes)) {
-        blocks.block(rank).read(note + end);
-        end += bytes;
-      }
-      const Entry entry = end | (is_left_out(bytes) ? kLeftOut : 0);
-      if (!blocks.is_uniform()) std::memcpy(note + rank * sizeof entry, &entry, sizeof entry);
-    }
+    if (!blocks.is_uniform()) return write_with_table(blocks, dealer, note);
+    if (is_left_out(length_of(blocks))) return;
+    blocks.range({0, dealer}).read(note);
+    blocks.range({dealer + 1, ranks_}).read(note + dealer * length_of(blocks));
   }
 
   // Nothing if it was left out. A note that makes no sense has an empty one.
@@ -110,6 +106,18 @@ class Dealing {
   static constexpr std::uint64_t kUneven = (std::uint64_t{1} << 48) - 1;
 
   std::size_t table_bytes() const { return ranks_ * sizeof(Entry); }
+  void write_with_table(const Blocks& blocks, int dealer, std::byte* note) const {
+    auto end = static_cast<Entry>(table_bytes());
+    for (int rank = 0; rank < ranks_; ++rank) {
+      const std::uint64_t bytes = rank == dealer ? 0 : blocks.partition().bytes(rank);
+      if (bytes > 0 && !is_left_out(bytes)) {
+        blocks.block(rank).read(note + end);
+        end += bytes;
+      }
+      const Entry entry = end | (is_left_out(bytes) ? kLeftOut : 0);
+      std::memcpy(note + rank * sizeof entry, &entry, sizeof entry);
+    }
+  }
   static Entry entry(const Seat::Note& note, int rank) {
     Entry entry = 0;
     std::memcpy(&entry, note.data.data() + rank * sizeof entry, sizeof entry);
@@ -123,6 +131,7 @@ class Dealing {
 // Copies a block out of a rank's note, or receives it if it was left out.
 void take(Operation& op, const Meeting& meeting, Transfers& transfers, int source,
           std::optional<ConstBytes> block, const Destinations& to) {
+  if (block && block->empty() && to.may_be_short) return void(meeting.check_stamp(source));
   const View place = to.of(source);
   if (!block) return transfers.receive(source, place, to.may_be_short);
   op.check_length(block->size(), place.bytes(), to.may_be_short);
