@@ -63,6 +63,10 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [collective-algorithms](collective-algorithms.md) | which algorithm for which size |
 | [neighbourhoods-and-sides](neighbourhoods-and-sides.md) | graphs of any degree, and intercommunicators, within the same bounds |
 | [sparse-exchanges](sparse-exchanges.md) | graphs and uneven alltoalls that cost what they send |
+| [alltoall-by-sites](alltoall-by-sites.md) | bundling a dense alltoall by machine, and where that loses |
+| [wide-machines](wide-machines.md) | rings, page tables and the agent with 192 ranks on a machine |
+| [growth](growth.md) | what each call costs at N and 8 N ranks, and the model at 100,000 |
+| [memory-fine-points](memory-fine-points.md) | the small entries of the memory sum |
 | [pending-collectives](pending-collectives.md) | tens of thousands of nonblocking collectives at a linear cost |
 
 | Launching | |

@@ -25,7 +25,7 @@ The job runs at every size, and links and their buffers stay affordable. These g
    [stall together](fence.md#why-some-still-take-over-100-ms), and then it waits. `--recovery local` waits for nobody.
 2. **The join** (not simulated). Machine 0 sends every machine the list of all, at some 25 bytes each:
    25 MB at 1,000 machines, and 3.9 GB at 12,500. That is 14 s of its core, and it queues all of it at
-   once. It also needs a descriptor for each machine. The list should travel down the tree. Once
+   once. It also needs a descriptor for each machine. The list [now travels down the tree](machine-list.md). Once
    joined, all links are up in 0.3 s.
 3. **The collector's memory outside its pool.** It keeps 0.9 KiB for each held channel: 90 MB for
    100,000 senders, more than the pool. An idle one takes about 80 bytes.

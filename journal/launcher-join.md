@@ -6,7 +6,7 @@ within a few seconds. Machine 0 pays about 0.15 ms for each packet, and anyone c
 **Design.** A star, with three messages: machine 0's nonce, the guest's application, and the roster. ([A fourth](bugs/long-cut-joins-the-next-job.md) has since come before the roster.)
 That is about ten packets for each guest with TCP's own, so an estimated 1.5 s of machine 0's time if
 all come at once, and 25 MB of rosters. Passing the roster down a tree would save about 0.1 s and need
-a second kind of connection; it was not built. Guests that come before machine 0 call again after up
+a second kind of connection; it was not built, but [the agents now do it](machine-list.md). Guests that come before machine 0 call again after up
 to 0.6 ms for each machine of the job, so that refusing them takes a third of its core at most.
 
 **Figures.** 1,000 `sluice run` on one busy 32-core host, machine 0 started last: 2.1 s from its start

@@ -28,4 +28,4 @@ With 8,192 ranks as 128 nodes, on 24 cores that were also compiling, the ring to
 ## Dense alltoalls
 
 Bruck's algorithm used to give up once all blocks exceeded 1 MiB, which on 32,768 ranks is at 33 bytes a block. It now takes several passes instead, up to 256 bytes.
-Larger blocks still go between every pair of ranks; bundling them by machine is not built.
+Larger blocks are [bundled by machine](alltoall-by-sites.md).
