@@ -20,26 +20,30 @@ class Combiner {
 
   // Slices that are multiples of this share few cache lines.
   std::size_t grain() const { return reduction_.whole_elements(kCacheLine); }
-  // Of the first so many ranks, from this offset in their notes.
+  // Of the first so many ranks, from this offset in their notes. `out` is contiguous.
   void combine(int ranks, std::size_t offset, const View& out) {
     for (std::size_t done = 0; done < out.bytes(); done += tile_) {
       const View part = out.part_up_to(done, tile_);
-      part.write(fold({0, ranks}, offset + done, part.bytes(), tiles_.data()));
+      const std::byte* result =
+          fold({0, ranks}, offset + done, part.bytes(), tiles_.data(), part.data());
+      if (result != part.data()) part.write(result);
     }
   }
 
  private:
-  // It may use the tiles from `spare` on, and returns where the result is.
-  const std::byte* fold(RankRange ranks, std::size_t offset, std::size_t bytes, std::byte* spare) {
+  // Returns where the result is: at `out`, unless it is one rank's note. It may use the tiles from
+  // `spare` on.
+  const std::byte* fold(RankRange ranks, std::size_t offset, std::size_t bytes, std::byte* spare,
+                        std::byte* out) {
     if (ranks.size() == 1) return meeting_.note(ranks.first).data.data() + offset;
     const int middle = ranks.first + static_cast<int>(std::bit_floor(ranks.size() - 1U));
-    const std::byte* left = fold({ranks.first, middle}, offset, bytes, spare);
+    const std::byte* left = fold({ranks.first, middle}, offset, bytes, spare, spare);
     if (left != spare && reduction_.may_change_left()) {
       left = static_cast<std::byte*>(std::memcpy(spare, left, bytes));
     }
-    reduction_.combine(left, fold({middle, ranks.end}, offset, bytes, spare + stride_), spare,
-                       bytes);
-    return spare;
+    std::byte* const next = spare + stride_;
+    reduction_.combine(left, fold({middle, ranks.end}, offset, bytes, next, next), out, bytes);
+    return out;
   }
 
   const Meeting& meeting_;

@@ -30,6 +30,10 @@ bool is_short_for_a_root(const Operation& op, const View& input) {
   return has_few_sites ? input.bytes() <= 8 * op.tuning().short_bytes : is_short(op, input);
 }
 
+bool meets(const Operation& op, const Reduction& reduction) {
+  return op.can_meet() && meeting::has_short_elements(reduction);
+}
+
 std::size_t full_segment(const Operation& op, const Reduction& reduction) {
   return reduction.whole_elements(op.tuning().segment_bytes);
 }
@@ -44,6 +48,9 @@ Step reduce_alone(Operation& op, View input, View output) {
 }
 
 Step allreduce_long(Operation& op, View input, View output, Reduction& reduction) {
+  // A rank with a shorter vector would be at the meeting.
+  if (meets(op, reduction)) co_await compare_lengths(op, input.bytes());
+  if (!op.is_sound()) co_return;
   const std::size_t segment = segment_size(op, input, reduction);
   const Scratch spare(op.pool(), output.is_contiguous() ? 0 : segment);
   for (std::uint64_t offset = 0; offset < input.bytes(); offset += segment) {
@@ -117,10 +124,6 @@ Step reduce_long(Operation& op, View input, const Recipients& to, Reduction& red
   }
 }
 
-bool meets(const Operation& op, const Reduction& reduction) {
-  return op.can_meet() && meeting::has_short_elements(reduction);
-}
-
 meeting::Work work_for(const Operation& op, const View& input) {
   const bool is_much = input.bytes() > op.tuning().unshared_bytes / op.size();
   return is_much && op.size() > 2 ? meeting::Work::kShared : meeting::Work::kEachForItself;
@@ -165,6 +168,9 @@ Step allreduce(Operation& op, View input, View output, Reduction& reduction) {
   SLUICE_CHECK(input.bytes() == output.bytes());
   if (op.size() == 1) return reduce_alone(op, input, output);
   if (meets(op, reduction)) {
+    // Posting once saves nothing if there is only one reader.
+    if (op.size() == 2 && input.bytes() > 2 * op.tuning().posted_piece_bytes)
+      return allreduce_long(op, input, output, reduction);
     return meeting::reduce(op, input, {output, 0, op.size()}, reduction, work_for(op, input));
   }
   if (is_short(op, input)) return allreduce_short(op, input, output, reduction);

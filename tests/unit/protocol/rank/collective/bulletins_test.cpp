@@ -140,17 +140,21 @@ TEST(Meetings, OutliveAStrayStoreIntoTheHeadsOfNotes) {
 TEST(Meetings, TellEveryRankOfDifferentLengths) {
   using Reducer = Step (*)(Operation&, View, View, Reduction&);
   const std::vector<std::size_t> counts{0, 1, 13, 500, 8192, 8193, 20'000};
-  TestJob job(kPlan);
+  TestJob pair({.shape = {2, 1}, .has_bulletins = true});
+  TestJob five(kPlan);
   Mixing mixing;
-  for (const Reducer reducer : {allreduce, scan, exclusive_scan}) {
+  for (const auto& [job, reducer] : {std::pair<TestJob*, Reducer>{&pair, allreduce},
+                                     {&five, allreduce},
+                                     {&five, scan},
+                                     {&five, exclusive_scan}}) {
     for (const std::size_t usual : counts) {
       for (const std::size_t odd : counts) {
-        std::deque<Memory> data = vectors(usual, static_cast<int>(odd % kRanks), odd);
-        ASSERT_TRUE(job.run([&](Operation& op) {
+        std::deque<Memory> data = vectors(usual, static_cast<int>(odd % job->size()), odd);
+        ASSERT_TRUE(job->run([&, reducer = reducer](Operation& op) {
           return reducer(op, data[op.self()].buffer(), data[op.self()].buffer(), mixing);
         }));
-        for (int rank = 0; rank < kRanks; ++rank) {
-          ASSERT_EQ(job.mismatch(rank) == Mismatch::kNone, usual == odd) << usual << " " << odd;
+        for (int rank = 0; rank < job->size(); ++rank) {
+          ASSERT_EQ(job->mismatch(rank) == Mismatch::kNone, usual == odd) << usual << " " << odd;
         }
       }
     }
