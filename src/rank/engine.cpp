@@ -165,7 +165,8 @@ bool Engine::test(FunctionRef<bool()> done) try {
   if (has_failed()) return false;
   const Latch is_done(done);
   LocalRendezvous& rendezvous = port_.rendezvous();
-  const bool progressed = is_done() || progress(is_done) || pump_lanes(is_done);
+  const bool progressed =
+      is_done() || progress(is_done) || (!is_done.has_held() && pump_lanes(is_done));
   if (has_failed()) return false;
   if (is_done.has_held() || (progressed && is_done())) {
     rendezvous.on_completion();
@@ -197,7 +198,7 @@ void Engine::yield_after_poll() {
 
 void Engine::catch_up(FunctionRef<bool()> has_enough) try {
   progress(has_enough);
-  pump_lanes(has_enough);
+  if (!has_failed() && !has_enough()) pump_lanes(has_enough);
 } catch (const std::bad_alloc&) {
   on_out_of_memory();
 }
@@ -316,8 +317,8 @@ void Engine::read_what_cannot_wait(FunctionRef<bool()> has_enough) {
 
 // This takes a system call, so it is left until the inbox is empty.
 bool Engine::pump_lanes(FunctionRef<bool()> has_enough) {
-  return port_.remote().can_pump() && !has_failed() && !has_enough() &&
-         port_.remote().pump_once() && progress(has_enough);
+  return port_.remote().can_pump() && !has_failed() && port_.remote().pump_once() &&
+         progress(has_enough);
 }
 
 // Returns whether there has been progress, here or before.
