@@ -215,7 +215,7 @@ void Engine::leave_call() {
 }
 
 inline void Engine::release_mutex() {
-  publish_receiving();
+  publish_pace();
   // Releasing the mutex also orders this store before the load that follows.
   board_.is_in_call.store(mutex_.threads_in_calls() > 1, std::memory_order_relaxed);
   mutex_.leave();
@@ -268,9 +268,10 @@ void Engine::serve() try {
   on_out_of_memory();
 }
 
-void Engine::publish_receiving() {
-  const auto received = static_cast<std::uint32_t>(endpoint_.messages_delivered());
-  board_.messages_received.store(received, std::memory_order_relaxed);
+void Engine::publish_pace() {
+  const auto handled =
+      static_cast<std::uint32_t>(endpoint_.messages_delivered() + endpoint_.sends_started());
+  board_.messages_handled.store(handled, std::memory_order_relaxed);
 }
 
 // Reads the inbox until has_enough(), and then sends what is due.
@@ -290,8 +291,7 @@ bool Engine::make_progress(FunctionRef<bool()> has_enough) {
     progressed = true;
   } else {
     progressed = read_inbox(has_enough);
-    // Writers that hold back ask for no attention.
-    if (board_.inbox_has_waiters.load() && inbox_.is_half_empty()) port_.wake_inbox_waiters();
+    port_.on_inbox_read();
   }
   connections_.look();
   return send_what_is_due(progressed);
@@ -382,7 +382,7 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
     }
     inbox_.pop(*packet);
   }
-  if (packets > 0 && !inbox_.has_packet()) inbox_.rewind();
+  if (packets > 0) inbox_.has_packet() ? inbox_.prefetch() : inbox_.rewind();
   return packets > 0;
 }
 
@@ -404,6 +404,7 @@ void Engine::renew_hints() {
       report_damage("its inbox");
     }
   }
+  inbox_.set_reader_is_brisk(false);
   board_.needs_attention.store(true);
   board_.program_bell.ring_anyway();
   if (mutex_.threads_in_calls() == 0) board_.progress_bell.ring_anyway();

@@ -130,7 +130,7 @@ class Engine {
   bool pump();
   bool pump_lanes(FunctionRef<bool()> has_enough);
   bool send_what_is_due(bool progressed);
-  void publish_receiving();
+  void publish_pace();
   std::unique_ptr<libfabric::Fabric> open_rdma() const;
   void yield_after_poll();
   void leave_rdma();

@@ -10,6 +10,7 @@ std::optional<Bytes> RemotePath::reserve(RankId destination, std::size_t payload
     room = lanes_.reserve(destination, payload_bytes);
   }
   if (room.way == Way::kAgents) return reserve_in_outbox(payload_bytes);
+  bytes_offered_ += payload_bytes;
   return room.way == Way::kLane ? std::optional(room.payload) : std::nullopt;
 }
 
@@ -55,6 +56,12 @@ void RemotePath::flush_unless_batched() {
   if (batches_.may_hold(now) && lanes_.can_put_off_flush()) return batches_.on_leave(now);
   lanes_.flush();
   batches_.on_leave(os::now());
+}
+
+// While all ranks of a machine are sending, none is waiting, and so none reads the lanes' credit.
+void RemotePath::look_for_credit() {
+  bytes_offered_ = 0;
+  if (attachment_.segment().lanes().board().waiters.load() == 0) pump_once();
 }
 
 bool RemotePath::pump_once() {

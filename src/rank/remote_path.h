@@ -23,6 +23,8 @@ class RemotePath {
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes);
   void commit(const PacketHeader& header);
   void flush() {
+    if (bytes_offered_ >= kBytesPerLookForCredit) [[unlikely]]
+      look_for_credit();
     if (std::exchange(outbox_is_fresh_, false)) attachment_.wake_agent();
     if (std::exchange(allows_batch_, false) && batches_.has_packets())
       return flush_unless_batched();
@@ -47,14 +49,18 @@ class RemotePath {
   void shut_down() { access_.shut_down(); }
 
  private:
+  static constexpr std::size_t kBytesPerLookForCredit = 64 * kKiB;
+
   std::optional<Bytes> reserve_in_outbox(std::size_t payload_bytes);
   void flush_unless_batched();
+  void look_for_credit();
 
   const Attachment& attachment_;
   LaneAccess access_;
   RankLanes lanes_;
   std::optional<shm::PacketRing::Reservation> reserved_in_outbox_;
   SendBatches batches_;
+  std::size_t bytes_offered_ = 0;  // to lanes, since the last look
   bool allows_batch_ = false;
   bool outbox_is_fresh_ = false;
   bool outbox_was_full_ = false;

@@ -35,6 +35,15 @@ class SharedPort final : public Port {
 
   // Call it after reading the inbox. It wakes some of the writers that had found it full.
   void wake_inbox_waiters();
+  // Writers that hold back ask for no attention, so call this after any other reading.
+  void on_inbox_read() {
+    // How full it is stands in the writers' cache line.
+    constexpr unsigned kReadsPerLook = 8;
+    if (!attachment_.board().inbox_has_waiters.load()) return;
+    const shm::PacketRing& inbox = attachment_.inbox();
+    if ((++reads_ % kReadsPerLook == 0 || !inbox.has_packet()) && inbox.is_half_empty())
+      wake_inbox_waiters();
+  }
   void renew_hints();
 
  private:
@@ -54,6 +63,7 @@ class SharedPort final : public Port {
   bool is_closed_ = false;
   Time last_alert_{};
   std::size_t next_waiter_word_ = 0;
+  unsigned reads_ = 0;
 };
 
 }  // namespace sluice

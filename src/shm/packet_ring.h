@@ -199,8 +199,15 @@ class PacketRing {
   // For a writer whose committed packet has become urgent since, before it wakes the reader.
   void note_urgent_packet() { ++urgent_packets_; }
   std::uint32_t urgent_packets() const { return urgent_packets_.load(); }  // it wraps
+  // A hint that the reader will come to new packets soon by itself. A message whose sender only
+  // awaits its acknowledgement is then not urgent. It is a handshake: writers commit and then read
+  // it, and whoever clears it must then hurry the reader if there is any packet.
+  void set_reader_is_brisk(bool is_brisk) {
+    if (reader_is_brisk_.load() != is_brisk) reader_is_brisk_.store(is_brisk);
+  }
   Place last_reserved() const { return tail_.load().cells - 1; }
 
+  bool is_empty() const { return head_.load() == tail_.load(); }  // not even a reservation
   // Anyone may ask. Long after a packet was read, the answer may be false again.
   bool has_read(Place place) const { return place - head_.load().cells >= kCells; }
 
@@ -226,7 +233,7 @@ class PacketRing {
     const Position head = head_.load(std::memory_order_relaxed);
     Cell& cell = cells_[head.cells % kCells];
     const std::uint64_t seal = cell.seal.load(std::memory_order_relaxed);
-    const std::size_t bytes = (seal & (kVoidBit - 1)) >> kStampBits;
+    const std::size_t bytes = length_in(seal);
     const PacketHeader header = cell.header;
     const std::uint32_t size = readers_size_.load();
     if (size == 0) return std::nullopt;
@@ -243,6 +250,20 @@ class PacketRing {
     return Packet{header, payload, end};
   }
   void pop(const Packet& front) { head_.store(front.end, std::memory_order_release); }
+  // For a reader that leaves packets for later, and only if has_packet(). The next one then comes
+  // from its writer's core while the program works on the last.
+  void prefetch() {
+    const Position head = head_.load(std::memory_order_relaxed);
+    __builtin_prefetch(&cells_[(head.cells + 1) % kCells]);
+    Cell& cell = cells_[head.cells % kCells];
+    const std::size_t bytes = length_in(cell.seal.load(std::memory_order_relaxed));
+    const std::uint32_t size = readers_size_.load();
+    if (bytes > kMaxPayload || size == 0) return;
+    const Bytes payload = payload_of(cell, after(head, bytes, size), bytes, size);
+    constexpr int kSecondLevel = 2;  // the first is too small for it and the program's data
+    for (std::size_t at = 0; at < std::min(bytes, 32 * kKiB); at += kCacheLine)
+      __builtin_prefetch(&payload[at], 0, kSecondLevel);
+  }
   // If the ring is empty, has the next payload start at its beginning. A rank that keeps up then
   // stays within its first pages, and only a busy one pays for the ring's size.
   void rewind() {
@@ -317,6 +338,7 @@ class PacketRing {
     return checksum(words) >> 32 << 32 | kVoidBit | spot.payload_bytes << kStampBits |
            (spot.end.cells & kStampMask);
   }
+  static std::size_t length_in(std::uint64_t seal) { return (seal & (kVoidBit - 1)) >> kStampBits; }
   bool is_written(std::uint32_t position) const {
     return ((cells_[position % kCells].seal.load() ^ (position + 1)) & kStampMask) == 0;
   }
@@ -328,13 +350,18 @@ class PacketRing {
 
   static Wakeup wakeup_for(const Reservation& room, const PacketHeader& header) {
     PacketRing& ring = *room.ring;
-    if (room.is_filling || header.urgency == Urgency::kUrgent) {
+    const bool can_wait = only_wants_ack(header) && ring.reader_is_brisk_.load();
+    const Urgency urgency = can_wait ? Urgency::kNormal : header.urgency;
+    if (room.is_filling || urgency == Urgency::kUrgent) {
       ring.note_urgent_packet();
       return {Urgency::kUrgent, 1};
     }
-    if (!ring.was_overtaken(room)) return {header.urgency, 1};
+    if (!ring.was_overtaken(room)) return {urgency, 1};
     const bool by_urgent_packet = ring.urgent_packets_.load() != room.urgent_packets_before;
     return {by_urgent_packet ? Urgency::kUrgent : Urgency::kNormal, kCells};
+  }
+  static bool only_wants_ack(const PacketHeader& header) {
+    return header.kind == PacketKind::kMessage && header.flags == kWantsAck;
   }
   bool was_overtaken(const Reservation& room) const {
     return tail_.load().cells != room.end.cells && is_written(room.end.cells);
@@ -371,6 +398,7 @@ class PacketRing {
   // Any writer raises it; see commit(). Only its changes matter, so any value is safe.
   std::atomic<std::uint32_t> urgent_packets_;
   Size writers_size_;  // of `data_`; each side has its own, in a line that it reads anyway
+  Flag reader_is_brisk_;
   // The end of what has been read. Only the reader stores it, with at least release order, after
   // its last use of the packet. Writers may then reuse that room.
   alignas(2 * kCacheLine) Scrambled<Position, 3> head_;

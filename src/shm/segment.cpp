@@ -154,7 +154,7 @@ std::optional<PacketRing::Reservation> Segment::reserve(std::int32_t index,
   auto room = try_to_reserve();
   if (!room) [[unlikely]] {
     if (writer) inbox_waiters(index)[*writer / 64].fetch_or(std::uint64_t{1} << (*writer % 64));
-    owner.inbox_has_waiters.store(true);
+    if (!owner.inbox_has_waiters.load()) owner.inbox_has_waiters.store(true);
     room = try_to_reserve();
     if (!room && !writers_hold_back(index)) owner.demand_attention();
   }

@@ -196,8 +196,8 @@ struct RankBoard {
   // pool is nearly full and the program is computing, writers use only a part of the inbox.
   std::atomic<PoolPressure> pool_pressure;
   Flag nears_overflow;
-  // The program is not receiving, so writers should not hold back for it; see writers_hold_back().
-  // The agent sets this hint, and the rank clears it in its next call.
+  // The program is not at its messages, so writers should not hold back for it; see
+  // writers_hold_back(). The agent sets this hint, and the rank clears it in its next call.
   Flag is_away;
   // The progress thread has taken over a nonblocking collective, so any message must wake it.
   // A handshake: the rank sets it and then reads its inbox, and a writer commits and then reads it.
@@ -220,8 +220,8 @@ struct RankBoard {
   // Segment::number_of(). The rank stores it, with release order, before the reservation and after
   // the commit. It lets the audit tell a slow writer from a damaged ring.
   std::atomic<std::uint32_t> writes_to;
-  std::atomic<LaneVisit> lane_visit;             // the rank stores it; see SharedLane::life
-  std::atomic<std::uint32_t> messages_received;  // a relaxed hint, which wraps
+  std::atomic<LaneVisit> lane_visit;            // the rank stores it; see SharedLane::life
+  std::atomic<std::uint32_t> messages_handled;  // sent or received; a relaxed hint, which wraps
 
   // ---- Hints that a waiting thread of the rank writes. They are relaxed, and order nothing.
 

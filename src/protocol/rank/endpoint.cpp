@@ -81,6 +81,7 @@ struct Endpoint::Parts final : BulkPath::Owner {
   Sender sender;
   Receiver receiver;
   std::uint64_t bytes_sent = 0;
+  std::uint64_t sends_started = 0;
   std::uint64_t packets_received = 0;
   RankId last_probed = kNobody;
   bool has_sent_to_self = false;  // pump() reports it, since another thread may await that receive
@@ -105,6 +106,7 @@ void Endpoint::prepare_claim() { parts_->receiver.prepare_claim(); }
 
 void Endpoint::start(SendRequest& send) {
   parts_->bytes_sent += send.data.bytes;
+  ++parts_->sends_started;
   if (lane_of(send.context) == Lane::kCollective) parts_->receiver.on_collective();
   parts_->in_full([&] {
     if (send.destination == parts_->self && parts_->receiver.take_from_self(send)) {
@@ -251,6 +253,7 @@ PoolPressure Endpoint::pressure(bool program_is_away) const {
 }
 
 std::uint64_t Endpoint::messages_delivered() const { return parts_->receiver.messages_delivered(); }
+std::uint64_t Endpoint::sends_started() const { return parts_->sends_started; }
 
 std::uint64_t Endpoint::packets_received() const { return parts_->packets_received; }
 

@@ -103,6 +103,7 @@ class Endpoint {
 
   RankCounters counters() const;
   std::uint64_t messages_delivered() const;  // one of those, quickly
+  std::uint64_t sends_started() const;
   std::uint64_t packets_received() const;
   // For status(): the program waits for a lock at this rank.
   void note_awaited(RankId peer);
