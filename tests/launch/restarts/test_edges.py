@@ -152,9 +152,11 @@ class OnOneHost(LaunchTest):
         agent = run.wait_ready(2)[1][1]
         keeper = processes.Pid(processes.status(agent)["PPid"])
         processes.send_signal([run.pid, agent], signal.SIGSTOP)
+        wait_until(lambda: processes.status(agent)["State"][0] == "T", "the agent to stop")
+        # First, so that the agent reads of it before it finds its keeper's socket closed.
+        processes.send_signal([agent], signal.SIGHUP)
         os.kill(keeper, signal.SIGKILL)
         wait_until(lambda: not processes.is_alive(keeper), "the keeper")
-        processes.send_signal([agent], signal.SIGHUP)
         processes.send_signal([agent], signal.SIGCONT)
         time.sleep(1)  # the other machine hears the agent's verdict before the front has its own
         os.kill(run.pid, signal.SIGCONT)
