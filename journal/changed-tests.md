@@ -559,7 +559,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | MN1 | `make endurance` compared a step's time with the same job's earlier one, and failed on a host whose load had risen. The job now takes turns with a fresh one, under the same limit of 1.5 ([endurance.md](endurance.md#the-run)). Its check of descriptors became stricter, and it now also demands that lanes, connections and recoveries are still in use at the end | Not yet reviewed. |
 | ED1 | The simulator's bound on held bytes counts half a loan beside ample credit (CO1). Its freezes in a lane skip only the gaps between pauses, and only on the paused machine (LA5) | Not yet reviewed. Both are narrower than before. |
 | ED2 | `bulk_connections_lost` is the larger of the senders' and the receivers' counts, and no longer their sum, so `test_corruption` again needs five connections (RV3). The unit test of a reset under a push reads that figure | Not yet reviewed. No fault test has changed. |
-| ED3 | The ranks of MPICH 5's test on several hosts get SIGUSR1's default action back (LD3). TSan's suppression covers only the function that replaces the descriptors (LD6). The audit gains `lanes-meddled-always`, in which every segment meets a trick, and `lanes-replayed`, in which a running job gets segments twice (LA2) | Not yet reviewed. No check was removed. |
+| ED3 | The ranks of MPICH 5's test on several hosts get SIGUSR1's default action back (LD3). TSan's suppression holds only in the two tests that replace the descriptors (LD6). Naming the replacing function was narrower still, but TSan lost its stack in one run of three. The old pattern `^epoll_wait$` never matched the interceptor's name, so that test failed in about one run of six. The audit gains `lanes-meddled-always`, in which every segment meets a trick, and `lanes-replayed`, in which a running job gets segments twice (LA2) | Not yet reviewed. No check was removed. |
 | ED4 | `run_job` no longer takes a process that is older than its job for one that the job has left. Its list of earlier processes missed an orphan in 17 of 400 tries while the parent was dying, as the sweeper of a killed machine is in `fault.collectives.Fatal.machine_killed` | Not yet reviewed. Every process of a job is at least as young as its launcher, so none escapes. |
 | ED5 | The tests of a sentinel that misses an `execv` and of a helper with the program's id were expected to fail, and must now pass. The first runs under all four launchers, so it demands no line of ours where it demanded an empty standard error. The second's wrapper now collects the helper that it kills, which would otherwise fail the job as an orphan | Not yet reviewed. `srun` and `mpirun` print a line of their own for exit code 5. |
 | CA1 | `AShortAllreduceOnFourMachinesHasNoRankSendToTwoOfThem` lost its assertion that no rank sends to two machines, and that part of its name. It had not failed: the couriers that it described were [removed](bulletins.md#between-machines) | Its count of the messages between machines stays. Not yet reviewed. |

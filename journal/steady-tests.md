@@ -168,7 +168,7 @@ We did not run more tests at once than there are cores. That would gain more, bu
 
 **`launch.slurm_arrival` failed once,** when one `slurmd` dropped a launch and never answered again. `srun true`, eight at a time and with nothing of Sluice, killed a `slurmd` 22.05.8 after 3,120, 432 and 344 jobs, and not
 in runs of 1,624 and 5,208. With ASan preloaded it showed a double free in `munge_decode`: two threads that check a job's credential share one context. The tests' cluster, which has only loopback, now has `CredType=cred/none`.
-Its messages are still authenticated by munge.
+Its messages are still authenticated by munge. It then ran 9,264 such jobs without a fault. With ASan still preloaded into `slurmd`, two such runs hung, which we did not look into.
 
 **`fault.collectives.Fatal.machine_killed` once said that a process had outlived its job.** That test runs a reference job just after it has killed a machine, and first lists the processes that are there already. Such a list walks
 down the tree, and misses an orphan that moves up meanwhile: 17 times in 400 in a small trial. The killed machine's sweeper is such an orphan, and stays for 40 s since the test never collects its ranks. `run_job` now also

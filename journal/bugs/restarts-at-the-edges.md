@@ -27,5 +27,5 @@ These remain as limits:
 - A rank that closes all its descriptors loses the pipe, and ends at most 20 s after it notices its agent's death.
 - With `--library system` there are no links to wait for.
 
-**Test.** `tests/launch/restarts/test_edges.py`. The seven tests of the rules failed before them, with the symptoms above. The two of pure silence are expected to fail. A pulled port of the tests' bridge
+**Test.** `tests/launch/restarts/test_edges.py`. Each rule's test fails without it, with the symptom above. The two of pure silence are expected to fail. A pulled port of the tests' bridge
 still carries packets to the bridge's host, so `power_off` alone lets the front see the connections close.

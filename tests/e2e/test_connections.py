@@ -45,10 +45,19 @@ class Connections(JobTest):
         self.assertEqual(through_agents + direct, 16 * 31 * MIB)
         self.assertLessEqual(through_agents, 16 * 15 * MIB)
 
+    def allow_races_on_descriptors(self):
+        """Such a scene replaces the library's descriptors on purpose, while its watcher waits on one."""
+        rule = self.scratch / "suppressions"
+        rule.write_text("race_top:epoll_wait\n")
+        options = f"{os.environ.get('TSAN_OPTIONS', '')} suppressions={rule}"
+        self.enterContext(unittest.mock.patch.dict(os.environ, TSAN_OPTIONS=options))
+
     def test_descriptors_closed_before_the_first_large_message(self):
+        self.allow_races_on_descriptors()
         self.assert_all_direct("close-first")
 
     def test_descriptors_closed_in_the_middle_of_a_message(self):
+        self.allow_races_on_descriptors()
         through_agents, direct = self.carried("close-midway")
         self.assertEqual(through_agents + direct, CONNECTING + 2 * (100 * MIB + 4 * 3_000_001))
         self.assertGreater(min(through_agents, direct), CONNECTING)

@@ -140,24 +140,10 @@ void MorePeersThanConnections() {
   for (int step = 0; step < 4; ++step) PassRoundTheRing(stream, 4 << 20);
 }
 
-constexpr int kNumbers = 1024;
-
-[[gnu::noinline]] std::vector<int> ReplaceDescriptors(int last) {
-  for (int fd = 3; fd < kNumbers; ++fd) syscall(SYS_close, fd);
-  // Our threads may be between their check of a number and its use; see os/kept_descriptor.h.
-  Sleep(0.2);
-  std::vector<int> files;
-  while (files.empty() || files.back() < last) {
-    files.push_back(open("data", O_RDWR | O_CREAT, 0600));
-    EXPECT(files.back() >= 0);
-  }
-  return files;
-}
-
 // With messages in the middle of their way in both directions, rank 0 puts a file under every
 // number.
 void CloseDescriptors(bool once_connected) {
-  constexpr int kHuge = 100 << 20;
+  constexpr int kHuge = 100 << 20, kNumbers = 1024;
   Stream stream(1);
   Bytes in(kHuge);
   MPI_Request request = MPI_REQUEST_NULL;
@@ -170,8 +156,17 @@ void CloseDescriptors(bool once_connected) {
     MPI_Irecv(in.data(), kHuge, MPI_BYTE, Previous(), 1, MPI_COMM_WORLD, &request);
     Sleep(0.003);
   }
-  const std::vector<int> files =
-      Rank() == 0 ? ReplaceDescriptors(once_connected ? kNumbers - 1 : 900) : std::vector<int>();
+  std::vector<int> files;
+  if (Rank() == 0) {
+    for (int fd = 3; fd < kNumbers; ++fd) syscall(SYS_close, fd);
+    // Our threads may be between their check of a number and its use; see os/kept_descriptor.h.
+    Sleep(0.2);
+    const int end = once_connected ? kNumbers - 1 : 900;
+    while (files.empty() || files.back() < end) {
+      files.push_back(open("data", O_RDWR | O_CREAT, 0600));
+      EXPECT(files.back() >= 0);
+    }
+  }
   MPI_Wait(&request, &status);
   once_connected ? stream.Check(in, status) : ConnectTheRing();
   stream.FinishSends();
@@ -374,9 +369,4 @@ int main(int argc, char** argv) {
       {"paused-transfer", [] { TransferBesideARecovery(true); }}};
   scenes.at(argv[1])();
   return Finish();
-}
-
-// That function replaces the library's descriptors on purpose, while its watcher waits on one.
-extern "C" [[gnu::visibility("default")]] const char* __tsan_default_suppressions() {
-  return "race:ReplaceDescriptors";
 }
