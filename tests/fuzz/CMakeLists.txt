@@ -14,6 +14,7 @@ target_link_libraries(segment_fuzzer PRIVATE sluice_agent sluice_rank)
 # Only the part of the launcher that it needs, since all of that takes minutes to instrument.
 set(launch ${PROJECT_SOURCE_DIR}/src/launch)
 file(GLOB join_sources CONFIGURE_DEPENDS ${launch}/join/*.cpp ${launch}/net/*.cpp)
-target_sources(join_fuzzer PRIVATE ${join_sources} ${launch}/option_values.cpp)
+target_sources(join_fuzzer PRIVATE ${join_sources} ${launch}/option_values.cpp
+                                   ${launch}/address_book.cpp)
 target_compile_definitions(join_fuzzer PRIVATE SLUICE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(join_fuzzer PRIVATE sluice_os nlohmann_json::nlohmann_json)
