@@ -34,14 +34,15 @@ bool InboxWatch::look_at(std::int32_t index, Duration since_last_look) {
   shm::RankBoard& board = segment_.board(index);
   Rank& rank = ranks_[index];
   const std::uint32_t handled = board.messages_handled.load(std::memory_order_relaxed);
-  const bool is_brisk =
-      (handled - std::exchange(rank.messages_handled, handled)) * kBriskPace >= since_last_look;
+  const std::uint32_t messages = handled - std::exchange(rank.messages_handled, handled);
+  const bool is_brisk = messages * kBriskPace >= since_last_look;
   const bool is_filling = segment_.is_inbox_filling(index);
   if (std::exchange(rank.had_filling_inbox, is_filling) && is_filling && !is_brisk) {
     board.is_away.store(true);
     board.demand_attention();
   }
-  set_brisk(index, is_brisk);
+  // One that has to empty its inbox in every call may be slow for that very reason.
+  set_brisk(index, is_brisk || (messages > 0 && board.is_in_call.load()));
   return is_filling;
 }
 

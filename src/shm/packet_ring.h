@@ -199,8 +199,8 @@ class PacketRing {
   // For a writer whose committed packet has become urgent since, before it wakes the reader.
   void note_urgent_packet() { ++urgent_packets_; }
   std::uint32_t urgent_packets() const { return urgent_packets_.load(); }  // it wraps
-  // A hint that the reader will come to new packets soon by itself. A message whose sender only
-  // awaits its acknowledgement is then not urgent. It is a handshake: writers commit and then read
+  // A hint that the reader will come to new packets soon by itself. A packet whose sender only
+  // awaits an acknowledgement is then not urgent. It is a handshake: writers commit and then read
   // it, and whoever clears it must then hurry the reader if there is any packet.
   void set_reader_is_brisk(bool is_brisk) {
     if (reader_is_brisk_.load() != is_brisk) reader_is_brisk_.store(is_brisk);
@@ -361,7 +361,8 @@ class PacketRing {
     return {by_urgent_packet ? Urgency::kUrgent : Urgency::kNormal, kCells};
   }
   static bool only_wants_ack(const PacketHeader& header) {
-    return header.kind == PacketKind::kMessage && header.flags == kWantsAck;
+    return (header.kind == PacketKind::kMessage && header.flags == kWantsAck) ||
+           (header.kind == PacketKind::kAckRequest && header.flags == 0);
   }
   bool was_overtaken(const Reservation& room) const {
     return tail_.load().cells != room.end.cells && is_written(room.end.cells);

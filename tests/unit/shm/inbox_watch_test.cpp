@@ -71,6 +71,21 @@ TEST_F(WatchedInbox, OrOnceTheWatchEnds) {
   EXPECT_EQ(put(kWantingAck), Urgency::kUrgent);
 }
 
+TEST_F(WatchedInbox, ARequestForAnAcknowledgementCanWaitToo) {
+  PacketHeader request{.kind = PacketKind::kAckRequest, .urgency = Urgency::kUrgent};
+  look_after(1ms, 40);
+  EXPECT_EQ(put(request, 0), Urgency::kNormal);
+  request.flags = kCollectiveLane;
+  EXPECT_EQ(put(request, 0), Urgency::kUrgent);
+}
+
+TEST_F(WatchedInbox, AProgramThatIsSlowWithinItsCallsIsHurriedOnlyOnceItHandlesNothing) {
+  board.is_in_call.store(true);
+  EXPECT_FALSE(look_after(1ms, 3));
+  EXPECT_EQ(put(kWantingAck), Urgency::kNormal);
+  EXPECT_TRUE(look_after(1ms, 0));
+}
+
 TEST_F(WatchedInbox, AllElseThatIsUrgentStaysSo) {
   look_after(1ms, 40);
   for (const std::uint8_t flag : {kRendezvous, kCollectiveLane, kGranted}) {
