@@ -27,6 +27,9 @@ namespace sluice {
 namespace {
 
 constexpr Duration kAuditInterval = std::chrono::seconds(1);
+// A rank that lends its core must be woken again, and until then its lanes need the agent too. So
+// the agent asks for one only while it has packets to carry, and not for a mere tick.
+constexpr Duration kBorrowsFor = std::chrono::milliseconds(20);
 constexpr Duration kMoveInterval = std::chrono::milliseconds(10);
 
 HostLoad load_of(const AgentSetup& setup) {
@@ -158,9 +161,10 @@ struct Agent::Parts {
   }
 
   void do_what_is_due() {
-    shm::show_core(segment.machine().agent_runs_on, sched_getcpu() + 1);
     bool moved_packets = ranks.wake_receivers();
     last_turn = os::now();
+    shm::show_core(segment.machine().agent_runs_on,
+                   last_turn < borrows_until ? sched_getcpu() + 1 : 0);
     segment.agent().heartbeat.store(last_turn, std::memory_order_relaxed);
     if (last_turn >= next_audit) {
       ranks.audit(machine, last_turn);
@@ -175,6 +179,7 @@ struct Agent::Parts {
     moved_packets |= ranks.wake_receivers();
     ranks.note_own_waits(last_turn);
     if (moved_packets) spin.emplace(waits);
+    if (moved_packets || segment.agent().is_stopped()) borrows_until = last_turn + kBorrowsFor;
   }
 
   void watch_start() {
@@ -225,6 +230,7 @@ struct Agent::Parts {
   Machine machine;
   Time last_turn{};
   Time next_audit{};
+  Time borrows_until{};
   std::optional<os::CpuSet>
       first_ranks_cpus;  // if it is bound, and there are others to choose from
   Time next_move{};
