@@ -250,6 +250,8 @@ void choose_lanes(Scenario& scenario, Random random) {
                     .refused_percent = random.one_of({0, 0, 5, 30}),
                     .freezes_per_thousand = random.one_of({0, 1, 10, 50}),
                     .most_freezes = random.between(1, 10)};
+  // Its machines have few ranks, and yet these must often share a lane.
+  scenario.lanes.limits.most_to_a_peer = random.one_of({1, 1, 2, kMostLanesToAPeer});
 }
 
 Scenario::AgentDatagrams choose_agent_datagrams(Random random) {

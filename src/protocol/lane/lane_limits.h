@@ -10,13 +10,6 @@ namespace sluice {
 inline constexpr std::int32_t kMostLanes = 64;
 inline constexpr std::int32_t kMostLanesToAPeer = 4;
 
-// How many lanes two machines may share. A rank always sends on the same one, which keeps its
-// order: its index on its machine, modulo this.
-inline std::int32_t lanes_between(const JobShape& shape, NodeId one, NodeId other) {
-  return std::min(kMostLanesToAPeer,
-                  (std::min(shape.ranks_on(one), shape.ranks_on(other)) + 1) / 2);
-}
-
 struct LaneLimits {
   std::int32_t slots = 0;                 // the lanes that this machine can have at a time
   std::uint64_t ring_bytes = 512 * kKiB;  // a power of two, with room for two records or more
@@ -37,6 +30,13 @@ struct LaneLimits {
   Duration stuck_after = std::chrono::milliseconds(60);
   // A lane that lasts this long was worth opening. One that is idle for as long makes way.
   Duration settled_after = std::chrono::seconds(1);
+  std::int32_t most_to_a_peer = kMostLanesToAPeer;  // the same on all machines
+
+  // How many lanes two machines may share. A rank always sends on the same one, which keeps its
+  // order: its index on its machine, modulo this. Ranks that share one must take turns to write.
+  std::int32_t lanes_between(const JobShape& shape, NodeId one, NodeId other) const {
+    return std::min({most_to_a_peer, shape.ranks_on(one), shape.ranks_on(other)});
+  }
 
   // What is on its way when a pool overflows is sent in vain.
   std::uint64_t window_under(PoolPressure pressure) const {
@@ -46,7 +46,7 @@ struct LaneLimits {
 
   static LaneLimits for_machine(const JobSettings& job, NodeId self) {
     constexpr std::int32_t kPeers = 12;
-    const std::int32_t width = lanes_between(job.shape, self, self);
+    const std::int32_t width = LaneLimits{}.lanes_between(job.shape, self, self);
     LaneLimits limits{.slots =
                           std::min((job.shape.nodes - 1) * width, std::max(kPeers * width, 16))};
     limits.window_bytes =

@@ -41,7 +41,7 @@ std::uint64_t RankLanes::forget_lanes_that_are_gone() {
 void RankLanes::add(const LaneTicket& ticket) {
   pump_.add(ticket);
   committed_late_ &= ~SharedSet::bit(ticket.slot);
-  if (ticket.number != index_ % lanes_between(shape_, node_, ticket.peer)) return;
+  if (ticket.number != index_ % memory_.limits().lanes_between(shape_, node_, ticket.peer)) return;
   Route& route = routes_[ticket.peer];
   route = {route.given_to_agent, static_cast<std::int16_t>(ticket.slot)};
 }

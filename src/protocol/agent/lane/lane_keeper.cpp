@@ -47,7 +47,7 @@ void LaneKeeper::on_submitted(const PacketHeader& header) {
   ++count_of(peer, header.source).from_outbox;
   if (header.kind != PacketKind::kMessage) return;
   const std::int32_t index = header.source - shape.first_rank(machine_.self);
-  demand_.on_message({peer, index % lanes_between(shape, machine_.self, peer)});
+  demand_.on_message({peer, index % memory_.limits().lanes_between(shape, machine_.self, peer)});
 }
 
 // If only a slot is lacking, an idle lane makes way for the next try.
@@ -72,7 +72,7 @@ bool LaneKeeper::can_open(LaneName name) {
 
 // If both ends dial the same lane at once, the dial of the machine with the lower number stands.
 bool LaneKeeper::has_room_for(NodeId peer, std::int32_t number) {
-  return number < lanes_between(machine_.shape, machine_.self, peer) &&
+  return number < memory_.limits().lanes_between(machine_.shape, machine_.self, peer) &&
          !(machine_.self < peer && demand_.is_dialling({peer, number})) && can_open({peer, number});
 }
 
