@@ -564,3 +564,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | ED5 | The tests of a sentinel that misses an `execv` and of a helper with the program's id were expected to fail, and must now pass. The first runs under all four launchers, so it demands no line of ours where it demanded an empty standard error. The second's wrapper now collects the helper that it kills, which would otherwise fail the job as an orphan | Not yet reviewed. `srun` and `mpirun` print a line of their own for exit code 5. |
 | CA1 | `AShortAllreduceOnFourMachinesHasNoRankSendToTwoOfThem` lost its assertion that no rank sends to two machines, and that part of its name. It had not failed: the couriers that it described were [removed](bulletins.md#between-machines) | Its count of the messages between machines stays. Not yet reviewed. |
 | LT1 | A rank now has a lane of its own, up to four, so in `ranks_that_are_stopped_in_a_lane_hold_up_no_other` no stopped rank sends on the lane of the pair that must go on. The test is unchanged, and a twin with ten ranks restores that case. The simulator draws how many lanes a pair of machines may have, so that its ranks still share them | Not yet reviewed. Nothing had failed, and no check was removed. |
+| LT2 | The long spin went from 2 to 4 ms. So that ranks still fall asleep in them, the pauses of `wakeups.cpp` reach 5 ms and not 3, and those of the scene `sleepers` last 5 ms and not 2 | Not yet reviewed. Neither had failed, and no limit or check has changed. |

@@ -35,8 +35,9 @@ constexpr Duration kRecurrenceWithin = 10ms;
 }  // namespace
 
 Duration WaitHistory::spin_limit(Time now) const {
-  const Duration long_wait = now < crowded_until_ ? kLongWaitWhenCrowded : kLongWait;
-  return typical_wait_ < long_wait && now >= abstains_until_ ? kLongSpin : kShortSpin;
+  if (now < abstains_until_) return kShortSpin;
+  if (now >= crowded_until_) return typical_wait_ < kLongWait ? kLongSpin : kShortSpin;
+  return typical_wait_ < kLongWaitWhenCrowded ? kLongSpinWhenCrowded : kShortSpin;
 }
 
 void WaitHistory::on_wait(Duration length) {
@@ -74,7 +75,7 @@ bool Spin::goes_on(Time now) {
   const Duration limit = history_.spin_limit(now);
   has_given_up_ |= now - began_ > limit;
   if (has_given_up_) return false;
-  if (limit == WaitHistory::kLongSpin && now - began_ >= kYieldsAfter) {
+  if (limit > WaitHistory::kShortSpin && now - began_ >= kYieldsAfter) {
     const Time before = os::now();  // the caller's reading may be from before its own work
     sched_yield();
     see(os::now());

@@ -15,7 +15,10 @@ namespace sluice::os {
 
 class WaitHistory {
  public:
-  static constexpr Duration kLongSpin = std::chrono::milliseconds(2);
+  // A packet wakes a sleeping rank by way of its agent, in 0.1 to 0.3 ms. After this spin that is a
+  // few percent of the wait.
+  static constexpr Duration kLongSpin = std::chrono::milliseconds(4);
+  static constexpr Duration kLongSpinWhenCrowded = std::chrono::milliseconds(2);
   // Enough for a reply from another core, and over before the first yield.
   static constexpr Duration kShortSpin = std::chrono::microseconds(20);
 

@@ -11,6 +11,8 @@
 // that.
 #pragma once
 
+#include <utility>
+
 #include "os/clock.h"
 #include "os/cpu_set.h"
 
@@ -21,31 +23,33 @@ namespace sluice {
 // Threads that the caller starts later inherit all of the `machine`'s processors.
 void unbind_for_openmp(const os::CpuSet& machine);
 
-// Each thread that spins has its own, and calls before_spin() and after_spin() around every spin.
+// Each thread that spins has its own, and calls before_spin() and after_spin() around every spin,
+// and see() in between.
 class LooseBinding {
  public:
   // Does nothing unless the thread is still bound as `sluice run` chose by default.
   explicit LooseBinding(const os::CpuSet& machine);
 
   void before_spin() {
-    if (is_loose_) spin_began_ = os::now();
+    if (is_loose_) last_seen_ = os::now();
+  }
+  void see(Time now) {
+    if (!is_loose_) return;
+    if (now - std::exchange(last_seen_, now) >= kLostSlice || now >= return_at_) reconsider(now);
   }
   void after_spin() {
-    if (!is_loose_) return;
-    const Time now = os::now();
-    if (now - spin_began_ >= kLostSlice || now >= return_at_) reconsider(now);
+    if (is_loose_) see(os::now());
   }
 
  private:
-  // Longer than any spin, so the thread must have been off its core.
-  static constexpr Duration kLostSlice = std::chrono::microseconds(2500);
+  static constexpr Duration kLostSlice = std::chrono::milliseconds(2);
 
   void reconsider(Time now);
 
   os::CpuSet machine_;
   os::CpuSet own_ = os::CpuSet::allowed_to();
   bool is_loose_ = false;
-  Time spin_began_{};
+  Time last_seen_{};
   Time first_loss_{};
   int losses_ = 0;
   Duration absence_{};

@@ -18,8 +18,8 @@ bool agent_wants_core(const Attachment& attachment) {
          !machine.agent_asleep.load();
 }
 
-SpinEnd spin_until(os::Spin& spin, FunctionRef<bool()> has_news, FunctionRef<bool()> help,
-                   bool lends_core, const Attachment& attachment) {
+SpinEnd spin_until(os::Spin& spin, LooseBinding& binding, FunctionRef<bool()> has_news,
+                   FunctionRef<bool()> help, bool lends_core, const Attachment& attachment) {
   constexpr int kLooksPerClockReading = 8;
   while (true) {
     for (int look = 0; look < kLooksPerClockReading; ++look) {
@@ -28,7 +28,9 @@ SpinEnd spin_until(os::Spin& spin, FunctionRef<bool()> has_news, FunctionRef<boo
       os::pause_in_spin();
     }
     if (lends_core && agent_wants_core(attachment)) spin.give_up();
-    if (!spin.goes_on(os::now())) return SpinEnd::kTimeToSleep;
+    const Time now = os::now();
+    binding.see(now);
+    if (!spin.goes_on(now)) return SpinEnd::kTimeToSleep;
   }
 }
 
@@ -42,7 +44,7 @@ void spin_then_sleep(const Attachment& attachment, FunctionRef<bool()> has_news,
   binding.before_spin();
   for (SpinEnd end = SpinEnd::kHasHelped; end == SpinEnd::kHasHelped;) {
     os::Spin spin(history);
-    end = spin_until(spin, has_news, help, lends_core, attachment);
+    end = spin_until(spin, binding, has_news, help, lends_core, attachment);
     binding.after_spin();
     if (end == SpinEnd::kTimeToSleep) sleep();
   }

@@ -68,7 +68,7 @@ void RunMixedSteps() {
 // Each sum finds all ranks but one asleep.
 void TakeTurnsSleeping() {
   for (int step = 0; step < 400; ++step) {
-    if (step % Size() == Rank()) Sleep(0.002);
+    if (step % Size() == Rank()) Sleep(0.005);
     SumSaysStop(step, false);
   }
 }

@@ -47,10 +47,10 @@ void ComputeUntil(const std::atomic<int>& counter, int least) {
   while (counter.load() < least) usleep(50);
 }
 
-// A spin lasts 20 µs or 2 ms, so most pauses end near one of those.
+// A spin lasts 20 µs, 2 ms or 4 ms, so most pauses end near one of those.
 void Pause() {
   thread_local std::minstd_rand random(Rank() + 1);
-  const auto length = std::chrono::microseconds(random() % (random() % 4 == 0 ? 3000 : 50));
+  const auto length = std::chrono::microseconds(random() % (random() % 4 == 0 ? 5000 : 50));
   if (length.count() > 50) return std::this_thread::sleep_for(length);
   for (const auto end = std::chrono::steady_clock::now() + length;
        std::chrono::steady_clock::now() < end;) {

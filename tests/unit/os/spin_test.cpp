@@ -37,6 +37,13 @@ TEST(WaitHistory, ACrowdedCoreEndsTheSpinningInMiddlingWaitsForAWhile) {
   EXPECT_EQ(history.spin_limit(kStart + 3s), WaitHistory::kLongSpin);
 }
 
+TEST(WaitHistory, OnACrowdedCoreEvenShortWaitsSpinForLess) {
+  WaitHistory history;
+  history.on_crowded_out(kStart);
+  wait_often(history, 100us);
+  EXPECT_EQ(history.spin_limit(kStart + 1s), WaitHistory::kLongSpinWhenCrowded);
+}
+
 TEST(WaitHistory, OnePauseAmongShortWaitsChangesNothing) {
   WaitHistory history;
   wait_often(history, 100us);
