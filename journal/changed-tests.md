@@ -563,5 +563,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | ED4 | `run_job` no longer takes a process that is older than its job for one that the job has left. Its list of earlier processes missed an orphan in 17 of 400 tries while the parent was dying, as the sweeper of a killed machine is in `fault.collectives.Fatal.machine_killed` | Not yet reviewed. Every process of a job is at least as young as its launcher, so none escapes. |
 | ED5 | The tests of a sentinel that misses an `execv` and of a helper with the program's id were expected to fail, and must now pass. The first runs under all four launchers, so it demands no line of ours where it demanded an empty standard error. The second's wrapper now collects the helper that it kills, which would otherwise fail the job as an orphan | Not yet reviewed. `srun` and `mpirun` print a line of their own for exit code 5. |
 | CA1 | `AShortAllreduceOnFourMachinesHasNoRankSendToTwoOfThem` lost its assertion that no rank sends to two machines, and that part of its name. It had not failed: the couriers that it described were [removed](bulletins.md#between-machines) | Its count of the messages between machines stays. Not yet reviewed. |
-| LT1 | A rank now has a lane of its own, up to four, so in `ranks_that_are_stopped_in_a_lane_hold_up_no_other` no stopped rank sends on the lane of the pair that must go on. The test is unchanged, and a twin with ten ranks restores that case. The simulator draws how many lanes a pair of machines may have, so that its ranks still share them | Not yet reviewed. Nothing had failed, and no check was removed. |
+| LT1 | A rank now has a lane of its own, up to four. So with the eight ranks of `ranks_that_are_stopped_in_a_lane_hold_up_no_other` no stopped rank sent on the lane of the pair that must go on. The test then failed once, with all steps in time but only 9 lanes closed, where it demands over 10 as proof that it has met its case. It now has ten ranks, so that one on each machine shares that lane, as before. The simulator draws how many lanes two machines may have, so that its ranks still share them | Not yet reviewed. Its limits, pauses, seed and checks are unchanged. It is skipped on under ten cores, not eight. |
 | LT2 | The long spin went from 2 to 4 ms. So that ranks still fall asleep in them, the pauses of `wakeups.cpp` reach 5 ms and not 3, and those of the scene `sleepers` last 5 ms and not 2 | Not yet reviewed. Neither had failed, and no limit or check has changed. |

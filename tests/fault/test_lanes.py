@@ -58,20 +58,12 @@ class OnLoopback(JobTest):
         os.sched_setaffinity(0, sorted(cores)[:2])
         self.assertEqual(self.run_job("partners", "results", ranks=4, nodes=4)["lane_packets"], 0)
 
-    @needs_cores(8)
-    def test_ranks_that_are_stopped_in_a_lane_hold_up_no_other(self):
-        """Six ranks pump the lane of the pair that must go on, and write into its inboxes."""
-        self.stop_bystanders(ranks=8)
-
     @needs_cores(10)
-    def test_ranks_that_are_stopped_hold_up_none_that_sends_on_their_lane(self):
-        """The fifth rank of a machine has the first one's lane."""
-        self.stop_bystanders(ranks=10)
-
-    def stop_bystanders(self, ranks):
+    def test_ranks_that_are_stopped_in_a_lane_hold_up_no_other(self):
+        """Eight ranks pump for the pair that must go on, and two of them send on its lane."""
         log = self.scratch / "log"
         with open(log, "w") as output:
-            job = subprocess.Popen(sluice_run("partners", "bystanders", ranks=ranks, local_nodes=2,
+            job = subprocess.Popen(sluice_run("partners", "bystanders", ranks=10, local_nodes=2,
                                               report="report"), cwd=self.scratch, stdout=output)
 
         def advance(seconds):
@@ -80,7 +72,7 @@ class OnLoopback(JobTest):
 
         advance(60)
         pids = [int(line.split()[1]) for line in log.read_text().splitlines() if "pid" in line]
-        self.assertEqual(len(pids), ranks - 2)
+        self.assertEqual(len(pids), 8)
         dice = random.Random(1)
         for _ in range(40):
             time.sleep(dice.choice((0.05, 0.1, 1.1)))  # a lane may wait for a second to open again
