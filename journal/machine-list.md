@@ -28,5 +28,6 @@ The deputy gets all of it from the launcher, since it may have to write the repo
 **A trap.** `Tree` and `Grid::neighbours` each looked at all N machines. Asking them for every guest would have replaced N² bytes by N² divisions.
 
 **Checks.** The simulator's wire now knows only the first contacts until it is told more, and fails a seed that dials or pings any other machine.
+By hand, in a join of 49 machines: one that was paused for 8 s across the roster only delayed the job, and one that was killed then was named by all others within 16 s.
 
 **Left.** `--join` with `--restarts` still sends each keeper the whole plan. Any keeper may have to lead the next attempt, so each needs all of it.

@@ -31,6 +31,9 @@ We had expected fewer page faults to speed up an alltoall, but its time did not 
 **The size is in the ring,** where a stray store could change it and misplace payloads. So it is scrambled like the counters, and a damaged size makes the ring look full and its
 packets damaged. The writers and the reader each have a copy in a line that they read anyway.
 
+**Checks.** `e2e.growth` runs 200 ranks on a node. Small rings meet lanes only on a host with over 96 cores, so we also forced rings of 256 KiB once, and ran 240 of the MPI and end-to-end tests.
+One failed because of that: it sends 9.4 MiB to a busy rank, and counts on the inbox for what exceeds the documented 8 MiB. A wide machine has that much less slack.
+
 ## The agent's thread
 
 The agent looks at every outbox in each turn, which we expected to be the limit. It is not. A ping-pong through two sleeping agents took 123, 117 and 124 µs with 8, 64 and 192
