@@ -173,3 +173,6 @@ Its messages are still authenticated by munge. It then ran 9,264 such jobs witho
 **`fault.collectives.Fatal.machine_killed` once said that a process had outlived its job.** That test runs a reference job just after it has killed a machine, and first lists the processes that are there already. Such a list walks
 down the tree, and misses an orphan that moves up meanwhile: 17 times in 400 in a small trial. The killed machine's sweeper is such an orphan, and stays for 40 s since the test never collects its ranks. `run_job` now also
 goes by age. The failure's log was not kept, so this cause is inferred and not seen.
+
+**The tests of restarts can starve under ASan,** where a shot of `rtm` takes 29 s of processor time in place of 4. Eight of them on four busy cores all missed their first shot, before any fault. Two of them passed on 16 busy cores. Under a sanitizer
+each now reserves four of ctest's processors, and no limit has changed.
