@@ -24,7 +24,9 @@ the keeper may hold output. A shorter wait would lose work to save an idle proce
 These remain as limits:
 
 - Without a front and without `--restarts` nobody knows the sides, so after a healed cut the report can name the accused. With two hosts, the side of whoever decides stands. The job-fatal line keeps the first verdict.
-- A rank that closes all its descriptors loses the pipe, and ends at most 20 s after it notices its agent's death.
+- Before Linux 5.6 ranks get no such pipe. There the release of any reader signals the others, so the first rank to exit would have killed the rest. A reviewer found that in the kernel's source, and no such kernel was at hand.
+  A pipe for each rank would be safe, but the sweeper is forked before a machine knows its ranks.
+- A rank without the pipe, or one that closes all its descriptors, ends at most 20 s after it notices its agent's death.
 - With `--library system` there are no links to wait for.
 
 **Test.** `tests/launch/restarts/test_edges.py`. Each rule's test fails without it, with the symptom above. The two of pure silence are expected to fail. A pulled port of the tests' bridge

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/utsname.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
+#include <cstring>
 #include <thread>
 
 #include "launch/net/sockets.h"
@@ -47,12 +49,19 @@ os::FileDescriptor take_name(const std::string& name, Duration patience) {
   return {};
 }
 
+// Before Linux 5.6 a pipe also signals its readers when one of them leaves, so the first rank to
+// exit would kill the rest.
+bool are_tethers_safe() {
+  utsname system{};
+  return uname(&system) == 0 && strverscmp(system.release, "5.6") >= 0;
+}
+
 }  // namespace
 
 RankSessions::RankSessions(const RunOptions& options, const std::string& name)
     : groups_(options.job.shape.ranks) {
   const Duration grace = options.grace;
-  if (options.restarts > 0) tether_.emplace();
+  if (options.restarts > 0 && are_tethers_safe()) tether_.emplace();
   const os::FileDescriptor socket =
       take_name(name, kTimeToNotice + grace + std::chrono::seconds(2));
   kill_all_at(kNever);

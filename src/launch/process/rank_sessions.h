@@ -40,7 +40,7 @@ class RankSessions {
   void kill_all_at(Time deadline) { deadline_[0] = deadline; }
   // Nobody would keep to that deadline if the sweeper and the keeper were killed. The kernel then
   // kills `owner`, even a stopped one, if it has inherited such a tether. A group is given as -id.
-  // Only a job with restarts has tethers.
+  // Only a job with restarts has tethers, and only since Linux 5.6.
   os::FileDescriptor make_tether() const;
   static void tie(const os::FileDescriptor& tether, pid_t owner);
   int lifeline() const { return lifeline_.get(); }

@@ -3,13 +3,17 @@
 import os
 import signal
 import time
+import unittest
+from pathlib import Path
 
 import network
 import processes
 import ssh_hosts
 from harness import LaunchTest, subject, wait_until
+from job_test import SLUICE
 from open_bug import open_bug
 
+HAS_TETHERS = tuple(map(int, os.uname().release.split("-")[0].split(".")[:2])) >= (5, 6)
 # The first attempt's ranks outlast any failure. The second attempt's finish at once.
 STUBBORN_AT_FIRST = ("--grace", 600, "sh", "-c",
                      '[ $SLUICE_ATTEMPT = 0 ] && exec "$0" stubborn; "$0" sum')
@@ -22,6 +26,13 @@ ONLY_PORT_7000 = """table inet cold { chain output {
 def only_pid(found, name):
     pid, = (pid for pid, each in found.items() if each == name)
     return pid
+
+
+def signals_its_owner(fdinfo):
+    try:
+        return bool(int(fdinfo.read_text().split("flags:")[1].split()[0], 8) & os.O_ASYNC)
+    except OSError:  # it has just been closed
+        return False
 
 
 class OverSsh(ssh_hosts.SshTest):
@@ -86,6 +97,7 @@ class OverSsh(ssh_hosts.SshTest):
         self.assertEqual(run.code, 75)
         self.assertEqual([lost["machine"] for lost in self.report()["lost_machines"]], [0], run.err)
 
+    @unittest.skipUnless(HAS_TETHERS, "needs Linux 5.6")
     def test_stopped_ranks_die_with_the_last_of_sluice_on_their_host(self):
         run = self.spread("-n", 1, "--restarts", 1, "--spares", 2, *STUBBORN_AT_FIRST, subject())
         old_rank = run.wait_ready(1)[0][0]
@@ -163,3 +175,14 @@ class OnOneHost(LaunchTest):
         wait_until(lambda: "restart 1" in run.err or run.process.poll(), "the restart")
         (self.directory / "stop").touch()
         self.assertEqual(run.code, 0, run.err)
+
+    def test_ranks_have_no_tether_on_a_kernel_that_would_pull_it_when_a_rank_exits(self):
+        for under, expected in ((), HAS_TETHERS), (("setarch", "--uname-2.6"), False):
+            run = self.start_command(*under, SLUICE, "run", "-n", 1, "--restarts", 1,
+                                     subject(), "until", "stop")
+            rank = run.wait_ready(1)[0][0]
+            is_tethered = any(map(signals_its_owner, Path(f"/proc/{rank}/fdinfo").iterdir()))
+            (self.directory / "stop").touch()
+            self.assert_succeeds(run)
+            (self.directory / "stop").unlink()
+            self.assertEqual(is_tethered, expected)
