@@ -30,6 +30,8 @@ class Port {
   virtual void fill(RankId /*destination*/, ConstBytes data, Bytes payload) {
     std::ranges::copy(data, payload.begin());
   }
+  // A port may gather packets until the rank waits or leaves its call. This sends them now.
+  virtual void flush() {}
 
   virtual bool is_local(RankId rank) const = 0;  // on this machine
   // Whether a rank on this machine is closed. False for others: their packets are trimmed later.

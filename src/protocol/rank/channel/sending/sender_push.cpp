@@ -15,6 +15,8 @@ bool Sender::push(Channel& channel, SendRequest& send) {
   OutgoingMessage& message = send.message;
   if (bytes == 0 || (!copies && !message.rendezvous)) return false;
 
+  // If it overtook the packets before it, it would be copied once more, and be answered late.
+  port_.flush();
   message.rendezvous = true;
   send.bulk_key = Pusher::kKey;
   if (!copies) paths_.expose(send);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -57,6 +58,9 @@ class ConnectedPair {
       return reserved;
     }
     void commit(const PacketHeader& header) override { outbox.emplace_back(header, reserved); }
+    void flush() override {
+      if (pair.on_flush) pair.on_flush();
+    }
     bool is_local(RankId) const override { return false; }
     bool is_closed(RankId) const override { return false; }
     void set_closed(bool) override {}
@@ -159,6 +163,7 @@ class ConnectedPair {
   bool refuses_dials = false;
   bool drops_dials = false;  // then the caller may answer them
   bool resets_arrive = true;
+  std::function<void()> on_flush;
   std::size_t dials = 0;
   std::map<ConnectionId, Connection> connections;
   std::array<Rank, 2> ranks{Rank(*this, 0), Rank(*this, 1)};

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "connected_pair.h"
+#include "protocol/rank/base/window_traffic.h"
 #include "protocol/rank/bulk/frames.h"
 
 namespace sluice::testing {
@@ -112,6 +113,32 @@ TEST_F(Pushes, OrderHoldsWhicheverPathIsFaster) {
   }
   EXPECT_EQ(counters().bulk_bytes_by_tcp - before.bulk_bytes_by_tcp, 6 * kFrame);
   EXPECT_EQ(pair.dials, 2U);
+}
+
+TEST_F(Pushes, ThePacketsBeforeOneLeaveFirst) {
+  int flushes = 0;
+  pair.on_flush = [&] {
+    ++flushes;
+    EXPECT_EQ(pair.ranks[0].outbox.size(), 1U);
+    EXPECT_TRUE(from_0_to_1().from[0].in_flight.empty());
+  };
+  add(8).start_send();
+  add(kFrame).start_send();
+  EXPECT_EQ(flushes, 1);
+  EXPECT_FALSE(from_0_to_1().from[0].in_flight.empty());
+}
+
+TEST_F(Pushes, AWindowsServerIsReleasedAtOnceOnlyIfItWaits) {
+  for (const std::size_t bytes : {kFrame, 2 * kFrame}) {
+    Message& reply = add(bytes);
+    reply.send.context = reply.receive.pattern.context = kWindowContext;
+    reply.send.tag = reply.receive.pattern.tag = 1;
+    const bool server_waits = !reply.start_receive().start_send().send.done;
+    EXPECT_EQ(server_waits, bytes > kFrame);
+    for (int round = 0; round < 5; ++round) pair.pass_bytes();
+    EXPECT_TRUE(reply.has_succeeded());
+    EXPECT_EQ(no_packet_was_sent(), !server_waits);
+  }
 }
 
 TEST_F(Pushes, EarlyDataThatFindsNoRoomIsPulledAgain) {
