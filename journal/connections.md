@@ -263,3 +263,12 @@ The table is from one sitting. A cell is the median, with the worst run in brack
 | allgather of 1 MiB each, 32 ranks as 4 nodes | ms | 33.8 (36.1) | 32.3 (32.5) | 58 (59.8) | 34.7 (38.3) | 55 (58.1) | 1.02x | 1x | yes |
 
 Each peer ran only its likeliest setting. That flatters Sluice against MPICH, whose best setting took 3.63 ms for the allreduce in another sitting.
+
+## Fine points
+
+- A greeting on the links' port that begins with `sluiceR1` names ranks instead of machines.
+- A sender introduces itself to its agent just before its first envelope leaves. The receiver's dial can reach a busy agent ahead of that, so an agent reads the
+  waiting introductions before it refuses a dial.
+- When a connection is made in the middle of a message, the receiver sends a *recall*. The sender breaks off the chunks that it still owes on that channel.
+- A release wakes two agents, so it waits for 100 ms, or until 64 have gathered or a connection closes.
+- No message waits for a trial, but a strict recovery waits for its data as for any other.

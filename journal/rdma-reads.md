@@ -88,3 +88,31 @@ for another turn. A sender that was computing then left a request unanswered unt
 
 Only a rank sees its reads end. A recovery that waited for them would wait for a rank, which none does today, and a paused rank would then
 hold up the job. The reads take no slot of a pool, so the drain leaves them out, and [the protocol](../docs/protocol.md#what-the-drain-covers) says so.
+
+## What an implementer needs
+
+The code is in `src/protocol/rank/bulk/rdma`, which decides, and `src/rank/libfabric`, which calls the library. Only the read crosses the fabric.
+
+```
+ sender                                                receiver
+   ── envelope ─────────────────────────────────────►   matches a receive
+   ◄──────────────── kExpose (id, offset, bytes) ────   reserves a landing slot
+   tags the piece, and registers a copy read-only
+   ── kExposed (endpoint, address, key, tag) ───────►
+   ═══════════════════ RDMA read ═══════════════════►   into the landing slot
+   ◄──────────────────────────────────── kConceal ───   copies it into the receive's buffer,
+   closes the region                                    and checks the tag there
+   ◄───────────────── release, after the last piece ─   the receive completes
+   the send completes
+```
+
+A piece's tag is AES-256-GMAC under a key that is derived from the job's. The nonce is the sender's rank and a count.
+With libfabric 1.17 a child inherits 6 epoll sets and 12 local sockets of the provider's. We leave them, since we cannot tell them from descriptors that another
+thread has opened meanwhile. Signal handlers that change during the start are put back.
+
+| Event | What happens |
+|---|---|
+| a read does not end for 1 s | That sender's messages use TCP for 32 s. No further message from any sender is read until that sender has passed [a trial](../docs/large-messages.md#after-a-silence), which here is a read of 64 KiB of filler. At most four trials run at once. The read keeps its slot until it ends. When such reads hold half the slots, the receiver closes its reading endpoint and opens another. |
+| a send is about to complete, and a read of it was given up | Providers that work in software go on copying from a region that has been closed. So the sender first closes the endpoint that it is read from. The other pieces that it had exposed fall back too. |
+| the reading endpoint is closed, and the provider is `tcp` or `net` | Before libfabric 1.18 those providers may crash if they are closed with half a read received. So the rank first shuts down the sockets of its pending reads, and lets those reads fail. If one still does not end, the endpoint is left open and never used again. |
+| the job fails | The first call that returns the error closes both endpoints. |

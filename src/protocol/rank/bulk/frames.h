@@ -1,4 +1,5 @@
-// The frames on a connection that carries large messages. docs/large-messages.md has the format.
+// The frames on a connection that carries large messages. A frame is a FrameHeader and its tag,
+// and then any payload and its tag.
 //
 // A payload goes from the send's buffer to the socket, and from the socket into the receive's
 // buffer, with no copy in between. So a header has a tag of its own, which is checked before the
