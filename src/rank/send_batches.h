@@ -4,8 +4,8 @@
 // row thus saves most of its time if they leave together. But if it computes after the last of
 // them, that message waits for the agent's tick. Programs repeat themselves, so this class keeps an
 // account of what holding packets has saved and cost, or would have, and holds them while that
-// pays. A *row* is a run of calls that only start sends and receives, and any other call writes
-// what it has left. See journal/small-messages-on-lanes.md.
+// pays. A *row* is a run of calls that only start sends, receives or one-sided operations, and any
+// other call writes what it has left. See journal/small-messages-on-lanes.md.
 #pragma once
 
 #include <algorithm>
@@ -29,7 +29,9 @@ class SendBatches {
     peers_ |= bit;
   }
   bool has_packets() const { return peers_ != 0; }
+  // The call that ends a row may add to it, as a window's flush does.
   void end_row() {
+    if (std::exchange(is_in_row_, false)) credit_repeats();
     peers_ = repeats_ = 0;
     batch_began_ = kNever;
   }
@@ -37,8 +39,8 @@ class SendBatches {
   // At the end of a call of a row that has packets. Write them unless told otherwise, and then call
   // on_leave().
   bool may_hold(Time now) {
-    if (std::exchange(repeats_, 0) > 0)
-      balance_ = std::min(balance_ + kCostOfAWrite, kLargestBalance);
+    is_in_row_ = true;
+    credit_repeats();
     batch_began_ = std::min(batch_began_, now);
     if (balance_ > Duration{} && now - batch_began_ < kLongestBatch) return true;
     batch_began_ = kNever;
@@ -51,6 +53,12 @@ class SendBatches {
   }
 
  private:
+  void credit_repeats() {
+    if (std::exchange(repeats_, 0) > 0)
+      balance_ = std::min(balance_ + kCostOfAWrite, kLargestBalance);
+  }
+
+  bool is_in_row_ = false;
   std::uint64_t peers_ = 0;  // a set, of those that this row has sent to
   unsigned repeats_ = 0;     // this call's packets for a peer that was in it already
   Duration balance_ = -100 * kCostOfAWrite;

@@ -71,7 +71,10 @@ void send_to_server(const char* name, MemoryWindow& window, const WindowAccess& 
                       .layouts = keep_layouts(access)};
   Call call(name);
   if (window.flavor == MPI_WIN_FLAVOR_DYNAMIC) check_with_target(call, window, operation);
-  if (!request) return issue(call, window.account, operation);
+  if (!request) {
+    issue(call, window.account, operation);
+    return call.allow_batch();
+  }
 
   // The request comes first, since that may find no memory. It must not seem done meanwhile.
   auto owned = std::make_unique<AccessRequest>();

@@ -79,6 +79,7 @@ void begin_release(const char* name, MemoryWindow& window, int rank) {
   await(call, window.account, target, Milestone::kOrdered);
   onesided::Operation release{target, verb, kind};
   issue(call, window.account, release);
+  WindowService::of(call).origin.send_all(window.account, target);  // in one write with the rest
 }
 
 // A program may poll mapped memory in a loop whose calls never need the runtime. Where cores are

@@ -40,6 +40,25 @@ TEST_F(Rows, QuickSendsToOnePeerComeToLeaveTogether) {
   EXPECT_EQ(writes_of_row(20, 1, 1us, 1us), 1);
 }
 
+TEST_F(Rows, OneSendComesToLeaveWithThatOfTheCallAfterIt) {
+  for (int row = 0; row < 200; ++row) {
+    batches_.on_packet(0);
+    is_last_held_ = batches_.may_hold(now_);
+    batches_.on_packet(0);
+    batches_.end_row();
+  }
+  EXPECT_TRUE(is_last_held_);
+}
+
+TEST_F(Rows, ACallOutsideARowEarnsNothing) {
+  for (int call = 0; call < 200; ++call) {
+    batches_.on_packet(0);
+    batches_.on_packet(0);
+    batches_.end_row();
+  }
+  EXPECT_EQ(writes_of_row(20, 1, 1us, 1us), 20);
+}
+
 TEST_F(Rows, ALongRowDoesNotKeepItsFirstPacketsWaiting) {
   repeat_row(20, 1, 1us, 1us);
   EXPECT_EQ(writes_of_row(260, 1, 1us, 1us), 10);
