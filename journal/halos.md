@@ -1,0 +1,54 @@
+# Halos of 32 KiB to 4 MiB: what the caches cost
+
+## The problem
+After [pushes](pushes.md), the light main job on 32 ranks as 4 nodes ran at 1.09, 1.02 and 0.95 times the best peer's speed with halos of 48 KiB, 128 KiB and 1 MiB.
+The aim was 1.1 for each, and no cliff between them. Of its 104 faces, 80 stay within a node.
+
+Unless a row says otherwise, figures are µs a step on an idle virtual machine with 32 cores of a Zen 3. They are medians of the mean step in runs of 0.3 to 0.6 s,
+taken in turn on new seeds, with every byte checked. Such runs differ by 5 to 10%, and one such machine differs from the next by as much. So compare only within a table.
+
+## The roofline
+A small program with no MPI has 32 processes fill three faces, exchange them and read them, in each possible way. Best of three:
+
+| | 48 KiB | 128 KiB | 256 KiB | 1 MiB |
+|---|---|---|---|---|
+| no exchange: the program's own work | 22 | 62 | 174 | 1,939 |
+| two copies with `memcpy`, as we had | 200 | 500 | 924 | 7,491 |
+| **two copies, the first with streaming stores** | **128** | **326** | **655** | 6,440 |
+| `process_vm_readv` | 205 | 524 | 949 | 4,742 |
+| the same on huge pages | 191 | 493 | 952 | **4,170** |
+| `process_vm_writev` | 195 | 516 | 976 | 5,317 |
+| one copy, from a send buffer in shared memory | 187 | 458 | 1,040 | 4,485 |
+
+**We had thought that the number of copies was the cost. It is not:** one copy with no system call is no faster than two. Up to 256 KiB the cost is that a store must
+take its line back from a core on another die, whether the library makes that store or the program does. Streaming stores need not. On 8 cores of a Zen 5, whose `rep movsb`
+seems to need not either, both ways take 75 µs at 128 KiB, and the shared send buffer takes 139.
+
+At 1 MiB the buffers have 200 MB, and memory is the limit. A byte is written, read by the copy, written and read again, which with the stores' own reads is up to six passes.
+4,742 µs is then 127 GB/s. Open MPI makes the same one copy, so **at 1 MiB the floor is Open MPI's own speed**, and a tenth more would need a pass less.
+
+A face between nodes adds the kernel's two copies, about three system calls for each 256 KiB, and our two tags. A tag runs at 25 GB/s on a Zen 5, and at about a third
+of that with the 128-bit code that Debian's libraries have for a Zen 3. With the tags switched off, a step took 7% less at 128 KiB and 2% less at 1 MiB.
+
+## What each change gains
+TRIALS
+
+**Streaming stores** (`rank/inbox_copier.h`) would be the slower way between cores that share a cache, so the sender times both ways for each peer, and streams if that is 1.5 times as fast.
+On the Zen 3 it saw 76 to 101 ps a byte against 214 to 356. On the Zen 5 it saw about 35 for both, and does not stream. One copy in 16 goes the other way.
+A stream of 1 MiB between two ranks of the Zen 3 went from 6.4 to 9.0 GB/s, and four ranks with halos of 128 KiB from 160 to 125 µs. No Intel or ARM processor was measured.
+
+**Patience.** A rank that had packed its faces woke its neighbours after 50 µs, while they were still packing theirs. They then copied inside `MPI_Isend`, which spent 300 µs
+there in place of 70, and so held up their own sends. In an exchange with several peers a rank now waits 1 ns more for each byte, and at most 2 ms. That is also the price,
+for a program whose receiver really computes. And a sender now counts as away only after its messages' copying time, since packing 256 KiB had made it look like one that overlaps.
+
+## What failed
+
+| Trial | Result |
+|---|---|
+| `MADV_COLLAPSE` on send buffers that are read often (c0cc1930, removed in 5a069d6f) | At 1 MiB, 6,475 against 6,600, and 4% on the Zen 5. Each move stalled a step for up to 3 ms. |
+| two copies at 1 MiB | 9,200 with either kind of store, against 7,500 for one |
+| one copy for all that exceeds 1 MiB at a time (db4b053a) | On 8 cores of the Zen 5 a scatter of 256 KiB took 335 µs in place of 70, and an alltoall twice as long. It now holds only for point-to-point exchanges between far cores. |
+| frames of 64 KiB; of 1 MiB, pushed whole | 7% slower at 128 KiB; no change at 1 MiB |
+| no flight limit; no copy of a pushed message; chunks of 16 KiB; rewinding the inbox after 64 KiB | all within the noise, in two runs each |
+
+FINAL
