@@ -10,6 +10,7 @@ constexpr std::size_t kWorthASystemCall = 16 * kKiB;
 constexpr std::size_t kMostFromABusySender = 2 * kMiB;
 // Between far cores both copies go through memory, which a machine full of halos soon saturates.
 constexpr std::size_t kMostInFarHalos = kMiB;
+constexpr Duration kPatiencePerByte = std::chrono::nanoseconds(1);  // in an exchange
 constexpr Duration kMostExtraPatience = std::chrono::milliseconds(2);
 
 }  // namespace
@@ -32,7 +33,7 @@ void LocalRendezvous::on_unhurried(std::int32_t index, const PacketHeader& heade
     is_too_much_ |= announced_bytes_ > (are_far_halos ? kMostInFarHalos : kMostFromABusySender);
     // The peers have as much to pack as this rank had, and may have begun later.
     if (is_exchange)
-      extra_patience_ = std::min(4 * time_to_copy(announced_bytes_), kMostExtraPatience);
+      extra_patience_ = std::min<Duration>(announced_bytes_ * kPatiencePerByte, kMostExtraPatience);
   }
   const Time now = os::now();
   const Time due = now + kPatience;

@@ -49,7 +49,7 @@ class LocalRendezvous {
   }
   void on_leave() {
     if (announced_bytes_ > 0) [[unlikely]]
-      return absences_.on_leave(os::now() + time_to_copy(announced_bytes_));
+      return absences_.on_leave(os::now());
     is_too_much_ = false;
   }
   void on_idle() {
@@ -71,9 +71,6 @@ class LocalRendezvous {
     Time due;
   };
 
-  // A program that is away for no longer than its messages take to copy has little to overlap. It
-  // is probably packing the next one.
-  static Duration time_to_copy(std::uint64_t bytes) { return Duration(bytes / 4); }
   void volunteer();
   void end_spell();
   void show(bool is_at_hand, std::int32_t copies_for) const;
