@@ -28,10 +28,21 @@ At 1 MiB the buffers have 200 MB, and memory is the limit. A byte is written, re
 4,742 µs is then 127 GB/s. Open MPI makes the same one copy, so **at 1 MiB the floor is Open MPI's own speed**, and a tenth more would need a pass less.
 
 A face between nodes adds the kernel's two copies, about three system calls for each 256 KiB, and our two tags. A tag runs at 25 GB/s on a Zen 5, and at about a third
-of that with the 128-bit code that Debian's libraries have for a Zen 3. With the tags switched off, a step took 7% less at 128 KiB and 2% less at 1 MiB.
+of that with the 128-bit code that Debian's libraries have for a Zen 3. With the tags switched off, a step took 2 and 7% less at 128 KiB, and 2 and 14% less at 1 MiB, in two sessions each. The arithmetic gives 5%.
 
 ## What each change gains
-TRIALS
+All in one session, with switches. The first row has every change, and the others lack one.
+
+| | 48 KiB | 128 KiB | 200 KiB | 256 KiB | 384 KiB | 512 KiB | 1 MiB |
+|---|---|---|---|---|---|---|---|
+| all | 538 | 800 | 1,124 | 1,364 | 2,080 | 2,859 | 7,135 |
+| none | 536 | 965 | 1,336 | 1,613 | | | |
+| no more patience | | 798 | | | | 2,843 | 7,158 |
+| two copies up to 2 MiB between far cores too | | | | | 2,435 | 3,056 | |
+| no allowance for packing | | 805 | 1,148 | 1,424 | | | |
+| the best peer | 593 | 904 | 1,280 | 1,576 | 1,863 | 2,529 | 6,770 |
+
+So nearly all of the gain is from streaming stores. An earlier session had 802 with them and 1,272 without at 128 KiB, in noisier runs.
 
 **Streaming stores** (`rank/inbox_copier.h`) would be the slower way between cores that share a cache, so the sender times both ways for each peer, and streams if that is 1.5 times as fast.
 On the Zen 3 it saw 76 to 101 ps a byte against 214 to 356. On the Zen 5 it saw about 35 for both, and does not stream. One copy in 16 goes the other way.
@@ -39,7 +50,8 @@ A stream of 1 MiB between two ranks of the Zen 3 went from 6.4 to 9.0 GB/s, and 
 
 **Patience.** A rank that had packed its faces woke its neighbours after 50 µs, while they were still packing theirs. They then copied inside `MPI_Isend`, which spent 300 µs
 there in place of 70, and so held up their own sends. In an exchange with several peers a rank now waits 1 ns more for each byte, and at most 2 ms. That is also the price,
-for a program whose receiver really computes. And a sender now counts as away only after its messages' copying time, since packing 256 KiB had made it look like one that overlaps.
+for a program whose receiver really computes. **The evidence for it is mixed.** It gained nothing in the table above. In two other sessions it gained 4% at 128 KiB, 6% at 256 KiB,
+and 0 and 8% at 1 MiB, and 13% in one run of 16 ranks on the Zen 5. It never lost with one copy at 1 MiB, and up to 7% with two at 384 and 512 KiB.
 
 ## What failed
 
@@ -48,6 +60,8 @@ for a program whose receiver really computes. And a sender now counts as away on
 | `MADV_COLLAPSE` on send buffers that are read often (c0cc1930, removed in 5a069d6f) | At 1 MiB, 6,475 against 6,600, and 4% on the Zen 5. Each move stalled a step for up to 3 ms. |
 | two copies at 1 MiB | 9,200 with either kind of store, against 7,500 for one |
 | one copy for all that exceeds 1 MiB at a time (db4b053a) | On 8 cores of the Zen 5 a scatter of 256 KiB took 335 µs in place of 70, and an alltoall twice as long. It now holds only for point-to-point exchanges between far cores. |
+| a sender counts as away only after its messages' copying time, so that packing is not taken for overlap (c0cc1930) | 1 to 4%, so it was removed |
+| no `TCP_QUICKACK` after a read | 5 to 8% at 128 KiB and 1 MiB, which is within the noise and far more than those calls take. The drain and the flight limit need them. |
 | frames of 64 KiB; of 1 MiB, pushed whole | 7% slower at 128 KiB; no change at 1 MiB |
 | no flight limit; no copy of a pushed message; chunks of 16 KiB; rewinding the inbox after 64 KiB | all within the noise, in two runs each |
 

@@ -33,14 +33,28 @@ an ordinary receive, so failure, `sluice status` and the deadlock notice needed 
 Two mistakes:
 
 - **A strictly fair queue deadlocks a correct program.** Two readers each hold one lock and want the other's, and at each a writer waits. `MPI_Win_lock_all`, which
-  locks other machines only when it reaches them, makes that likely. A rank that holds a lock now passes the queue for a shared one. The price is that such
-  readers can starve a writer for as long as they overlap.
+  locks other machines only when it reaches them, makes that likely. So a rank that holds a lock may pass the queue for a shared one,
+  [but not at once](#readers-that-starved-a-writer).
 - **Connections wrote a zero into each page** before they read into it. In a receive's buffer nobody can see that. MPICH's `epochtest` reads a window while the same
   data is put again, and saw it. In windows the bytes now keep their values.
 
+## Readers that starved a writer
+
+At first such a reader passed at once. `readers_that_overlap_do_not_starve_a_writer` has two of them hand a lock to each other, and the writer had not got it after 30 s.
+Two loops of `MPI_Win_lock_all` could do the same, since that call holds its first part while it asks for the others.
+
+| Rule | |
+|---|---|
+| A writer is passed at most N times | After that the two readers hang again. |
+| Pass only if there is a cycle | That needs a view of all ranks' locks, and of their messages. |
+| **Queue, and pass after a wait that doubles with each pass in a row** | A cycle ends after a finite wait. And while a writer starves, every reader's wait grows until it outlasts the others' epochs. |
+
+The first wait is 0.2 ms. The price: if one rank holds a shared lock for long while a writer waits, other readers slow down until they are as good as queued.
+While it waits to pass, a reader polls with naps, so `sluice status` may not show it as waiting.
+
 ## Speed
 
-The target was 0.9 of the best peer for put, get and accumulate, small and large. **It is missed in about half of the rows.** The figure is the best peer's time
+This is the first version; [the second pass](#the-second-pass) follows. The target was 0.9 of the best peer for put, get and accumulate, small and large. The figure is the best peer's time
 divided by ours, for one operation to each flush and then for 32. The peers are MPICH 4.0 and 5.0 and Open MPI 4.1 and 5.0.
 
 | | 8 bytes | 4 KiB | 64 KiB | 1 MiB |
@@ -69,6 +83,31 @@ The first three rows are medians of three alternating runs. The next three are o
 In created windows all four peers waited for the whole second of computation.
 
 A program without windows makes one more comparison for each message that it sends. Seven alternating ping-pongs with and without it differed by less than their noise, which was large.
+
+## The second pass
+
+Two ranks on spare cores of a busy Zen 5, in µs, as medians of two to six runs in turn. Each row is one change by itself.
+
+| Change | Row | Before | After |
+|---|---|---|---|
+| The packets before a push leave first. The data had overtaken its own batch, so it was copied once more and its clear-to-send came late. Any short message before a long one gains | put of 1 MiB over loopback | 356 | 253 |
+| A flush leaves in one write with the operations before it, by [the rule for rows of sends](small-messages-on-lanes.md) | 32 puts of 8 bytes over loopback, each | 1.02 | 0.71 |
+| So does an unlock | lock, put and unlock over loopback | 45 | 36 |
+| An access is built in place, since copying it stalled on its own stores | fetch-and-add in shared memory | 0.090 | 0.064 |
+| The sum's right operand is no longer loaded under a mask that depends on the left. Long reductions use the same loop | the loop alone, for each MiB of 32 | 92 | 64 |
+| A reply that the server has copied needs no release of its own | get of 64 KiB over loopback | 57 | 55, within the noise |
+
+What did not stay:
+
+| Trial | Result |
+|---|---|
+| A shared lock, one short access and the unlock go as one command (af2b1a55, removed in d09aa7b0) | **16 µs in place of 37 over loopback, and 0.9 in place of 3.1 within a machine,** which beats every peer. But `MPI_Win_lock` then returns without its lock. The standard allows that, and MPICH does not do it. A program that signals "I hold it" would race, and our test demands that the call itself fail when the holder dies. It got no test of its own. |
+| An unlock that does not wait for the release's reply | No gain over loopback, and 14% within a machine. |
+| Later frames of 128 and 64 KiB | A stream of 1 MiB puts took 345 and 403 µs in place of 287. |
+
+An origin could keep a shared lock until a writer asks for it. That would give one round trip with the lock really held, but needs a recall from every such reader. It was not built.
+
+WINDOWS_FINAL
 
 ## Other people's tests and programs
 
