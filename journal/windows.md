@@ -34,7 +34,7 @@ Two mistakes:
 
 - **A strictly fair queue deadlocks a correct program.** Two readers each hold one lock and want the other's, and at each a writer waits. `MPI_Win_lock_all`, which
   locks other machines only when it reaches them, makes that likely. So a rank that holds a lock may pass the queue for a shared one,
-  [but not at once](#readers-that-starved-a-writer).
+  [but not always](#readers-that-starved-a-writer).
 - **Connections wrote a zero into each page** before they read into it. In a receive's buffer nobody can see that. MPICH's `epochtest` reads a window while the same
   data is put again, and saw it. In windows the bytes now keep their values.
 
@@ -47,10 +47,11 @@ Two loops of `MPI_Win_lock_all` could do the same, since that call holds its fir
 |---|---|
 | A writer is passed at most N times | After that the two readers hang again. |
 | Pass only if there is a cycle | That needs a view of all ranks' locks, and of their messages. |
-| **Queue, and pass after a wait that doubles with each pass in a row** | A cycle ends after a finite wait. And while a writer starves, every reader's wait grows until it outlasts the others' epochs. |
+| Each reader passes after a wait that doubles with each pass in a row (1889574a) | **This was a new hang,** which the independent check found. If the holder cannot leave until the readers have passed 30 times, that takes 60 hours. We had seen the case, and had wrongly thought it no program's. |
+| The same, with as many free passes as the wait has doubled | The cost is bounded, but three readers would hardly ever pause at the same time. |
+| **The server lets readers pass, except for an eighth of the writer's wait each time that has doubled** | All readers pause together, and some pause outlasts their epochs. The pauses take under a quarter of the time, so no program hangs. It needs no state but the writer's time of arrival. |
 
-The first wait is 0.2 ms. The price: if one rank holds a shared lock for long while a writer waits, other readers slow down until they are as good as queued.
-While it waits to pass, a reader polls with naps, so `sluice status` may not show it as waiting.
+The price: beside a writer that has waited for eight hours, such a reader may pause for one. It polls with naps meanwhile, so `sluice status` may not show it as waiting.
 
 ## Speed
 
@@ -91,7 +92,7 @@ Two ranks on spare cores of a busy Zen 5, in µs, as medians of two to six runs 
 | Change | Row | Before | After |
 |---|---|---|---|
 | The packets before a push leave first. The data had overtaken its own batch, so it was copied once more and its clear-to-send came late. Any short message before a long one gains | put of 1 MiB over loopback | 356 | 253 |
-| A flush leaves in one write with the operations before it, by [the rule for rows of sends](small-messages-on-lanes.md) | 32 puts of 8 bytes over loopback, each | 1.02 | 0.71 |
+| A flush leaves in one write with the operations before it, by the rule for rows of sends (`rank/send_batches.h`) | 32 puts of 8 bytes over loopback, each | 1.02 | 0.71 |
 | So does an unlock | lock, put and unlock over loopback | 45 | 36 |
 | An access is built in place, since copying it stalled on its own stores | fetch-and-add in shared memory | 0.090 | 0.064 |
 | The sum's right operand is no longer loaded under a mask that depends on the left. Long reductions use the same loop | the loop alone, for each MiB of 32 | 92 | 64 |

@@ -88,19 +88,28 @@ static void a_long_put_shows_nothing_but_old_and_new_values(void) {
   free(same);
 }
 
-static void writers_that_wait_do_not_deadlock_two_readers(void) {
+static void read_past_waiting_writers(int reads) {
   MPI_Win window = window_over(NULL, 0);
   if (rank < 2) MPI_Win_lock(MPI_LOCK_SHARED, rank, 0, window);
   MPI_Barrier(WORLD);
   if (rank < 2) {
     usleep(100000); /* nothing tells that the writers have joined the queues */
-    MPI_Win_lock(MPI_LOCK_SHARED, 1 - rank, 0, window);
-    MPI_Win_unlock(1 - rank, window);
+    for (int done = 0; done < reads; ++done) {
+      MPI_Win_lock(MPI_LOCK_SHARED, 1 - rank, 0, window);
+      MPI_Win_unlock(1 - rank, window);
+    }
   } else {
     MPI_Win_lock(MPI_LOCK_EXCLUSIVE, rank % 2, 0, window);
   }
   MPI_Win_unlock(rank % 2, window);
   CHECK(MPI_Win_free(&window) == MPI_SUCCESS);
+}
+
+static void writers_that_wait_do_not_deadlock_two_readers(void) { read_past_waiting_writers(1); }
+
+/* Their waits for the writers once doubled with each read. */
+static void two_readers_pass_waiting_writers_again_and_again(void) {
+  read_past_waiting_writers(200);
 }
 
 /* Ranks 0 and 1 hold another lock throughout, and hand the contended one to each other. Each lets
@@ -313,6 +322,7 @@ int main(void) {
     RUN(a_target_that_computes_is_served);
     RUN(a_long_put_shows_nothing_but_old_and_new_values);
     RUN(writers_that_wait_do_not_deadlock_two_readers);
+    RUN(two_readers_pass_waiting_writers_again_and_again);
     RUN(readers_that_overlap_do_not_starve_a_writer);
     RUN(an_access_outside_a_window_changes_nothing);
     RUN(an_access_beyond_attached_memory_changes_nothing);

@@ -23,7 +23,7 @@ enum class Permit : std::uint8_t {
 // Threads may lock different targets at once, and an access to mapped memory takes no lock. So what
 // an access reads is atomic.
 struct Epochs {
-  explicit Epochs(int ranks) : permits(ranks), jumps_in_a_row(ranks) {}
+  explicit Epochs(int ranks) : permits(ranks) {}
 
   bool is_passive() const { return locks > 0 || has_locked_all; }
   bool is_accessing() const { return is_passive() || has_started; }
@@ -31,8 +31,7 @@ struct Epochs {
   void forget_fence() { has_fenced.store(false, std::memory_order_relaxed); }
 
   std::vector<std::atomic<Permit>> permits;
-  std::vector<std::uint8_t> jumps_in_a_row;  // of each target's queue; for the thread that locks it
-  std::atomic<int> locks = 0;                // from MPI_Win_lock
+  std::atomic<int> locks = 0;  // from MPI_Win_lock
   std::atomic<bool> has_locked_all = false;
   std::atomic<bool> has_started = false;
   std::atomic<bool> has_posted = false;

@@ -14,29 +14,25 @@ using Milestone = onesided::Origin::Milestone;
 
 constinit std::atomic<int> locks_held = 0;  // or asked for, in all of this rank's windows
 
-// No event ends such a wait, so it polls, and ever more seldom.
-bool is_granted_within(const char* name, const ReceiveRequest& grant, Duration patience) {
-  constexpr Duration kShortestNap = std::chrono::microseconds(20);
+// For a reader that holds another lock; see Server::jump_queue(). No event tells it when it may
+// pass, so it asks, and ever more seldom.
+void jump_queue(const char* name, MemoryWindow& window, RankId target) {
+  constexpr Duration kShortestNap = std::chrono::microseconds(10);
   constexpr Duration kLongestNap = std::chrono::milliseconds(10);
-  for (const Time began = os::now(); !Call(name).test([&] { return grant.done; });) {
-    const Duration waited = os::now() - began;
-    if (waited >= patience) return false;
-    if (waited / 8 >= kShortestNap) std::this_thread::sleep_for(std::min(waited / 8, kLongestNap));
+  const auto is_refused = [&] {
+    Call call(name);
+    return ask(call, window.account, {target, Verb::kJumpQueue}) == onesided::Verdict::kQueued;
+  };
+  for (const Time began = os::now(); is_refused();) {
+    std::this_thread::sleep_for(std::clamp((os::now() - began) / 8, kShortestNap, kLongestNap));
   }
-  return true;
 }
 
-// A reader that holds another lock cannot simply queue: if two such readers each queued behind a
-// writer that waits for the other, a correct program would hang. If it always went ahead, readers
-// that overlap would starve the writer. So it goes ahead after a wait, which doubles each time that
-// it does so in a row. The waits soon outlast the other readers' epochs, and let the writer in.
 void acquire(const char* name, MemoryWindow& window, int rank, LockKind kind) {
-  constexpr Duration kFirstPatience = std::chrono::microseconds(200);
   const bool is_shared = kind == LockKind::kShared;
   const bool may_jump = locks_held++ > 0 && is_shared;
   const Permit held = is_shared ? Permit::kSharedLock : Permit::kExclusiveLock;
   std::atomic<Permit>& permit = window.epochs.permits[rank];
-  const std::uint8_t jumps = std::exchange(window.epochs.jumps_in_a_row[rank], 0);
   PartControl* const control = window.parts[rank].control;
   if (control && control->lock.try_lock(kind)) return permit.store(held, std::memory_order_release);
 
@@ -48,12 +44,8 @@ void acquire(const char* name, MemoryWindow& window, int rank, LockKind kind) {
     call->endpoint().start(grant);
     if (may_jump) {
       call.reset();
-      const bool is_granted = is_granted_within(name, grant, kFirstPatience * (1LL << jumps));
+      jump_queue(name, window, target);
       call.emplace(name);
-      if (!is_granted) {
-        window.epochs.jumps_in_a_row[rank] = jumps + 1;
-        ask(*call, window.account, {target, Verb::kJumpQueue});
-      }
     }
     call->wait([&] { return grant.done; });
   }

@@ -244,6 +244,8 @@ bool Endpoint::is_at_rest() const {
          !parts_->sender.kept().has_waiting();
 }
 
+Time Endpoint::now() const { return parts_->channels.port().now(); }
+
 Time Endpoint::deadline() const {
   return std::min(parts_->receiver.deadline(), parts_->paths.deadline());
 }

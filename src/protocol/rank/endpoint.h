@@ -99,6 +99,7 @@ class Endpoint {
   bool is_at_rest() const;
   // When pump() is due even if nothing has arrived, so that a frozen sender is not waited for.
   Time deadline() const;
+  Time now() const;  // by the port's clock
   PoolPressure pressure(bool program_is_away) const;
 
   RankCounters counters() const;

@@ -2,11 +2,22 @@
 #pragma once
 
 #include <atomic>
+#include <bit>
 #include <cstdint>
+
+#include "base/types.h"
 
 namespace sluice::onesided {
 
 enum class LockKind : std::uint8_t { kShared, kExclusive };
+
+// Whether no reader may pass a writer that has waited for this long. Each time that the wait has
+// doubled there is a pause of an eighth of it. Some pause thus outlasts the readers' epochs, and
+// all pauses together take less than a quarter of the time.
+inline bool readers_must_pause(Duration writers_wait) {
+  const auto wait = static_cast<std::uint64_t>(writers_wait.count());
+  return wait - std::bit_floor(wait) < std::bit_floor(wait) / 8;
+}
 
 // It may lie in shared memory, so that the ranks of a machine take a free lock with no message.
 // Nobody spins on it: whoever finds it taken joins the queue at the target's server. While there is

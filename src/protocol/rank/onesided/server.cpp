@@ -97,8 +97,7 @@ Verdict Server::obey(Desk& desk, Exposure& window, Cursor& batch, Cursor& reply)
     case Verb::kLock:
       return lock(desk, window, command.lock);
     case Verb::kJumpQueue:
-      jump_queue(window, desk.origin());
-      return Verdict::kDone;
+      return jump_queue(window, desk.origin());
     case Verb::kUnlock:
       if (window.lock.unlock(command.lock)) pass_on_lock(window);
       return Verdict::kDone;
@@ -148,19 +147,29 @@ Verdict Server::transfer(Desk& desk, Exposure& window, const Command& command, C
 Verdict Server::lock(const Desk& desk, Exposure& window, LockKind kind) {
   if (window.lock.try_lock(kind)) return Verdict::kDone;
   window.queue.push_back(
-      {kind, {desk.origin(), desk.header.window, kGrantTag, {}, SendMode::kBlocking, listener_}});
+      {kind,
+       endpoint_.now(),
+       {desk.origin(), desk.header.window, kGrantTag, {}, SendMode::kBlocking, listener_}});
   window.lock.show_queue(true);
   pass_on_lock(window);  // a holder on this machine may have left before it could see the queue
   return Verdict::kQueued;
 }
 
-void Server::jump_queue(Exposure& window, RankId origin) {
+// A reader that holds another lock cannot simply queue: if two such readers each queued behind a
+// writer that waits for the other, a correct program would hang. If it always went ahead, readers
+// that overlap would starve the writer. So it goes ahead, except in pauses that keep growing.
+Verdict Server::jump_queue(Exposure& window, RankId origin) {
   std::list<Waiter>& queue = window.queue;
-  const auto waiter = std::ranges::find_if(
+  const auto reader = std::ranges::find_if(
       queue, [&](const Waiter& each) { return each.grant.destination == origin; });
-  if (waiter == queue.end()) return;  // its grant is on the way
-  queue.splice(queue.begin(), queue, waiter);
+  if (reader == queue.end()) return Verdict::kDone;  // its grant is on the way
+  const auto writer = std::ranges::find(queue.begin(), reader, LockKind::kExclusive, &Waiter::kind);
+  if (writer != reader && readers_must_pause(endpoint_.now() - writer->queued_at)) {
+    return Verdict::kQueued;
+  }
+  queue.splice(queue.begin(), queue, reader);
   pass_on_lock(window);
+  return Verdict::kDone;
 }
 
 void Server::pass_on_lock(Exposure& window) {

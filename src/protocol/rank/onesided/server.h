@@ -38,6 +38,7 @@ class Server {
  private:
   struct Waiter {
     LockKind kind;
+    Time queued_at;
     SendRequest grant;
   };
   struct Exposure {
@@ -65,7 +66,7 @@ class Server {
   Verdict access(Exposure& window, const Command& command, Cursor& batch, Cursor& reply);
   Verdict transfer(Desk& desk, Exposure& window, const Command& command, Cursor& batch);
   Verdict lock(const Desk& desk, Exposure& window, LockKind kind);
-  void jump_queue(Exposure& window, RankId origin);
+  Verdict jump_queue(Exposure& window, RankId origin);
   void pass_on_lock(Exposure& window);
   bool finish(Desk& desk);
 

@@ -35,7 +35,7 @@ enum class Verb : std::uint8_t {
   kAccess,
   kTransfer,  // a long contiguous put or get; it is the last command of its batch
   kLock,
-  kJumpQueue,  // an origin that is queued for the lock goes ahead of all others
+  kJumpQueue,  // a queued reader goes ahead of all others, unless the verdict is kQueued
   kUnlock,
   kPassOnLock,  // the origin has released the lock in shared memory, and saw that others wait
 };

@@ -66,6 +66,19 @@ TEST_F(WindowServer, ABatchForAnotherWindowIsAViolation) {
   EXPECT_THROW(put({0, 2, 1, 0}, "ab", kWindow + 2), ProtocolViolation);
 }
 
+TEST(ReadersPauses, GrowWithTheWritersWaitAndTakeUnderAQuarterOfIt) {
+  constexpr Duration kStep = std::chrono::milliseconds(1);
+  Duration paused{}, pause{}, longest{};
+  for (Duration wait = kStep; wait < std::chrono::minutes(10); wait += kStep) {
+    pause = readers_must_pause(wait) ? pause + kStep : Duration{};
+    paused += std::min(pause, kStep);
+    longest = std::max(longest, pause);
+    if (wait < 100 * kStep) continue;
+    ASSERT_LE(paused, wait / 4);
+    ASSERT_GE(longest + kStep, wait / 17);
+  }
+}
+
 TEST(LockWord, NewReadersJoinTheQueueAndTheLastHolderPassesTheLockOn) {
   LockWord lock;
   ASSERT_TRUE(lock.try_lock(LockKind::kShared));
