@@ -65,4 +65,3 @@ and 0 and 8% at 1 MiB, and 13% in one run of 16 ranks on the Zen 5. It never los
 | frames of 64 KiB; of 1 MiB, pushed whole | 7% slower at 128 KiB; no change at 1 MiB |
 | no flight limit; no copy of a pushed message; chunks of 16 KiB; rewinding the inbox after 64 KiB | all within the noise, in two runs each |
 
-FINAL

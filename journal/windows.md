@@ -108,8 +108,6 @@ What did not stay:
 
 An origin could keep a shared lock until a writer asks for it. That would give one round trip with the lock really held, but needs a recall from every such reader. It was not built.
 
-WINDOWS_FINAL
-
 ## Other people's tests and programs
 
 "Several" is three local nodes, or two for two ranks, with a pool of 16 KiB.
