@@ -11,7 +11,6 @@
 
 #include "base/types.h"
 
-#include "base/x.h"
 namespace sluice {
 namespace {
 
@@ -83,7 +82,7 @@ void prepare_rank_socket(int socket) {
   // accepts no less than two ticks of its clock.
   constexpr int kTcpDelackMaxUs = 46;
   for (const int microseconds : {20'000, 8'000, 2'000}) {
-    if (XV(DELACK,1)) set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, microseconds);
+    set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, microseconds);
   }
   const linger reset_on_close{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket, SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof reset_on_close);

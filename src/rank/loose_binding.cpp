@@ -31,7 +31,7 @@ void unbind_for_openmp(const os::CpuSet& machine) {
 }
 
 LooseBinding::LooseBinding(const os::CpuSet& machine)
-    : machine_(machine), is_loose_(XV(LOOSE,1) && is_default_binding(own_)) {}
+    : machine_(machine), is_loose_(is_default_binding(own_)) {}
 
 void LooseBinding::reconsider(Time now) {
   if (now >= return_at_) {

@@ -53,7 +53,7 @@ void RemotePath::commit(const PacketHeader& header) {
 
 void RemotePath::flush_unless_batched() {
   const Time now = os::now();
-  if (XV(HOLD,1) && batches_.may_hold(now) && lanes_.can_put_off_flush()) return batches_.on_leave(now);
+  if (batches_.may_hold(now) && lanes_.can_put_off_flush()) return batches_.on_leave(now);
   lanes_.flush();
   batches_.on_leave(os::now());
 }

@@ -1,7 +1,6 @@
 // How many lanes a machine may have, and how large each is. See lane_memory.h for what a lane is.
 #pragma once
 
-#include "base/x.h"
 #include "protocol/common/job_settings.h"
 #include "protocol/common/packet.h"
 #include "protocol/common/pool_pressure.h"

@@ -142,7 +142,6 @@ struct LaneBoard {
   Flag was_attended;
   Flag wants_stand_in;  // the last waiter has gone to sleep
 
-  alignas(kApart) std::atomic<int> poller;
   bool has_work() const { return ((unsent.load() | unread.load()) & open.load()) != 0; }
   // Returns whether there were any.
   bool retry_blocked() {

@@ -32,7 +32,6 @@ class LanePump {
   // Each makes at most one system call that moves bytes, and returns how many it has moved.
   std::size_t write_some();
   std::size_t read_some();
-  bool write_now(int slot) { bool ok = enter(slot, LaneVisit::Purpose::kPumping) && memory_.lane(slot).socket.take(); if (ok) { write(slot); memory_.lane(slot).socket.drop(); } leave(); return ok; }
 
   // Shows the visit, and returns whether the lane is still open. Call leave() in either case.
   bool enter(int slot, LaneVisit::Purpose purpose);

@@ -94,11 +94,6 @@ void RankLanes::commit(const PacketHeader& header) {
   held.sending.sign(record, reserved_bytes_, reserved_at_);
   const std::uint64_t stamp = LaneMemory::stamp_for(held.ticket.life, reserved_at_);
   record.seal.store(stamp << LaneRecord::kLengthBits | reserved_bytes_);
-  if (XV(SELF,0)==2 && !std::exchange(wrote_,true) && memory_.lane(reserved_slot_).life.load() == held.ticket.life) {
-    pump_.leave(); has_committed_=true;
-    if (!pump_.write_now(reserved_slot_)) board_.unsent.add(reserved_slot_);
-    return;
-  }
   board_.unsent.add(reserved_slot_);
   if (memory_.lane(reserved_slot_).life.load() != held.ticket.life) [[unlikely]] {
     SLUICE_MARK("lane: it closed while a rank was filling a record");
@@ -112,21 +107,13 @@ bool RankLanes::attend(bool will_stay) {
   const std::uint64_t open = board_.open.load();
   // Others count on a waiter for every lane.
   if (open == 0 || (open & ~pump_.held_slots()) != 0) return false;
-  const bool fresh = !(board_.waiters.load() & SharedSet::bit(index_));
   if (will_stay) board_.waiters.add(index_);
-  if (XV(POLL,0) && will_stay) {
-    static thread_local unsigned n;
-    if (fresh || board_.poller.load() == 0) board_.poller.store(index_+1);
-    if (board_.poller.load() != index_+1 && ++n % 64 != 0) return board_.has_work();
-  }
-  wrote_ = false;
   if (!board_.was_attended.load()) board_.was_attended.store(true);
   board_.unread.add_all(wire_.poll());
   return board_.has_work();
 }
 
 std::size_t RankLanes::pump() {
-  if (XV(POLL,0)==1 && board_.poller.load()==index_+1) board_.poller.store(0);
   const std::size_t written = pump_.write_some();
   return written > 0 ? written : pump_.read_some();
 }
@@ -134,7 +121,6 @@ std::size_t RankLanes::pump() {
 bool RankLanes::stop_waiting() {
   if (pump_.held_slots() == 0 || !(board_.waiters.load() & SharedSet::bit(index_))) return false;
   board_.waiters.remove(index_);
-  if (XV(POLL,0) && board_.poller.load()==index_+1) board_.poller.store(0);
   return board_.waiters.load() == 0 && board_.has_work();
 }
 

@@ -80,7 +80,6 @@ class RankLanes {
   std::uint64_t reserved_at_ = 0;
   std::size_t reserved_bytes_ = 0;
   bool has_committed_ = false;
-  bool wrote_=false;
   std::uint64_t committed_late_ = 0;  // the slots in which it finished a record after their closing
 };
 

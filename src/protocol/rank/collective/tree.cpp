@@ -77,15 +77,6 @@ Tree::Tree(const Team& team, int root) { build(*this, team, root, nullptr); }
 
 Tree::Tree(const Team& team) { build(*this, team, 0, &peers); }
 
-Tree Tree::of_site(const Team& team) {
-  Tree tree;
-  const Tuning& tuning = team.tuning();
-  join_site(team, 0, tuning.ranks_spin ? tuning.spinning_radix : tuning.local_radix, tree.parent, tree.children, nullptr);
-  tree.ranks = {team.self(), team.self() + 1};
-  for (const Branch& child : tree.children) tree.ranks.end = std::max(tree.ranks.end, child.ranks.end);
-  return tree;
-}
-
 Pipeline::Pipeline(const Team& team, int root, int fan_out) {
   if (team.tuning().ranks_spin) {
     // Such a rank copies each piece for each of its children, so it has few.

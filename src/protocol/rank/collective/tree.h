@@ -42,15 +42,11 @@ struct Tree {
   // For results that all ranks need. If the top level is narrow, it has no root: its ranks are
   // peers that all tell one another, which saves the hop back down.
   explicit Tree(const Team& team);
-  static Tree of_site(const Team& team);
 
   int parent = kNobody;
   RankRange ranks;    // this rank's subtree
   Branches children;  // the smallest subtrees first
   Branches peers;
-
- private:
-  Tree() = default;
 };
 
 // For long messages that flow through in pieces: a site feeds at most `fan_out` others, and with 0

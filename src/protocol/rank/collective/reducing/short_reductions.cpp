@@ -3,7 +3,7 @@
 #include "protocol/rank/collective/moving/spread.h"
 #include "protocol/rank/collective/reducing/canonical_order.h"
 #include "protocol/rank/collective/transfers.h"
-#include "base/x.h"
+
 namespace sluice::collective {
 namespace {
 
@@ -22,8 +22,8 @@ View view_of(const Operation& op, const Partials& partials) {
   return {partials.values, bytes_of(op, partials.ranks, partials.value_bytes)};
 }
 
-// Widens `own` by the partial results of the neighbours, and sends ours to the `listeners`.
-Step merge_with(Operation& op, const Branches& neighbours, const Branches& listeners, Partials& own,
+// Widens `own` by the partial results of the neighbours, which are sent ours if they are peers.
+Step merge_with(Operation& op, const Branches& neighbours, bool peers, Partials& own,
                 Reduction& reduction) {
   Branches sources;
   sources.push_back({op.self(), own.ranks});
@@ -33,8 +33,10 @@ Step merge_with(Operation& op, const Branches& neighbours, const Branches& liste
   for (const Branch& source : sources) total += bytes_of(op, source.ranks, own.value_bytes);
 
   const Scratch arrivals(op.pool(), total);
-  Transfers transfers(op, neighbours.size() + listeners.size());
-  for (const Branch& listener : listeners) transfers.send(listener.rank, view_of(op, own));
+  Transfers transfers(op, 2 * neighbours.size());
+  if (peers) {
+    for (const Branch& peer : neighbours) transfers.send(peer.rank, view_of(op, own));
+  }
   std::byte* next = arrivals.data();
   for (const Branch& source : sources) {
     const View place(next, bytes_of(op, source.ranks, own.value_bytes));
@@ -63,8 +65,8 @@ Step reduce_up(Operation& op, const Tree& tree, View input, View output, Reducti
   const Scratch values(op.pool(), bytes_of(op, tree.ranks, input.bytes()));
   Partials own{{op.self(), op.self() + 1}, values.data(), input.bytes()};
   input.read(own.values);
-  if (tree.children.size() > 0) co_await merge_with(op, tree.children, {}, own, reduction);
-  if (tree.peers.size() > 0) co_await merge_with(op, tree.peers, tree.peers, own, reduction);
+  if (tree.children.size() > 0) co_await merge_with(op, tree.children, false, own, reduction);
+  if (tree.peers.size() > 0) co_await merge_with(op, tree.peers, true, own, reduction);
   if (tree.parent == kNobody) {
     output.write(own.values);
     co_return;
@@ -78,52 +80,6 @@ Step allreduce_by_tree(Operation& op, View input, View output, Reduction& reduct
   const Tree tree(op.team());
   co_await reduce_up(op, tree, input, output, reduction);
   co_await spread(op, output, tree.parent, tree.children);
-}
-
-// The sites stand in rows of kMostPeers, and their first ranks tell one another: first within each
-// row, and then within each column. So the data crosses the network twice, where a tree needs three
-// crossings. If the last row is short, each of its sites serves several columns.
-Step allreduce_by_grid(Operation& op, View input, View output, Reduction& reduction) {
-  const Team& team = op.team();
-  const int self = team.own_site();
-  const auto first_in_row = [](int site) { return site - site % kMostPeers; };
-  const auto end_of_row = [&](int site) {
-    return std::min(first_in_row(site) + kMostPeers, team.sites());
-  };
-  const auto ranks_of_row = [&](int site) {
-    return RankRange{team.site(first_in_row(site)).first, team.site(end_of_row(site) - 1).end};
-  };
-  const auto serves = [&](int site, int other) {
-    return other % kMostPeers % (end_of_row(site) - first_in_row(site)) == site % kMostPeers;
-  };
-
-  const Tree tree = Tree::of_site(team);
-  if (tree.parent != kNobody) {
-    co_await reduce_up(op, tree, input, output, reduction);
-    co_await spread(op, output, tree.parent, tree.children);
-    co_return;
-  }
-  Branches row;
-  Branches column;
-  Branches listeners;
-  for (int site = 0; site < team.sites(); ++site) {
-    const int leader = team.site(site).first;
-    if (first_in_row(site) == first_in_row(self)) {
-      if (site != self) row.push_back({leader, team.site(site)});
-      continue;
-    }
-    if (serves(site, self)) column.push_back({leader, ranks_of_row(site)});
-    if (serves(self, site)) listeners.push_back({leader, {}});
-  }
-  const Scratch values(op.pool(), std::max(bytes_of(op, tree.ranks, input.bytes()),
-                                           bytes_of(op, ranks_of_row(self), input.bytes())));
-  Partials own{{op.self(), op.self() + 1}, values.data(), input.bytes()};
-  input.read(own.values);
-  if (tree.children.size() > 0) co_await merge_with(op, tree.children, {}, own, reduction);
-  if (row.size() > 0) co_await merge_with(op, row, row, own, reduction);
-  co_await merge_with(op, column, listeners, own, reduction);
-  output.write(own.values);
-  co_await spread(op, output, kNobody, tree.children);
 }
 
 // In each round the two halves of a block swap their values, and every rank combines them. If the
@@ -167,10 +123,6 @@ Step reduce_short(Operation& op, View input, View output, Reduction& reduction, 
 Step allreduce_short(Operation& op, View input, View output, Reduction& reduction) {
   if (op.team().sites() == 1 && op.size() <= op.tuning().doubling_ranks) {
     return allreduce_by_doubling(op, input, output, reduction);
-  }
-  if (XV(RD,0)==2 && op.team().sites()==op.size()) return allreduce_by_doubling(op, input, output, reduction);
-  if (XV(RD,0)==1 && op.team().sites() > kMostPeers && op.team().sites() <= kMostPeers * kMostPeers) {
-    return allreduce_by_grid(op, input, output, reduction);
   }
   return allreduce_by_tree(op, input, output, reduction);
 }
