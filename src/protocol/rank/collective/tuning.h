@@ -45,7 +45,7 @@ struct Tuning {
 
   // On bulletins, data is posted in pieces of this size, and reduced in chunks of twice that.
   std::size_t posted_piece_bytes = 32 * kKiB;
-  // Longer blocks of an alltoall go as messages, and so do those of a scatter from a quarter of it.
+  // Longer blocks of an uneven alltoall go as messages. For others the limit is a quarter of this.
   std::size_t dealt_bytes = 32 * kKiB;
   // If all ranks' vectors together are longer, the ranks share the work of combining them.
   std::size_t unshared_bytes = 16 * kKiB;

@@ -141,22 +141,27 @@ void take(Operation& op, const Meeting& meeting, Transfers& transfers, int sourc
 
 // Deals out `input`, if there is one, and takes a block from each of the dealers.
 Step deal(Operation& op, const Blocks* input, RankSet dealers, Destinations to) {
-  // A lone dealer would keep all others waiting while it copies.
-  const Dealing dealing(op, op.tuning().dealt_bytes / (std::has_single_bit(dealers) ? 4 : 1));
+  // A lone dealer keeps all others waiting while it copies, and a dense exchange fills the caches.
+  const bool is_dense = to.blocks && to.blocks->is_uniform();
+  const bool is_lone = !to.blocks;
+  const Dealing dealing(op, op.tuning().dealt_bytes / (is_dense || is_lone ? 4 : 1));
   const int self = op.self();
   Meeting meeting(op);
   Transfers transfers(op, 2 * op.size());
   if (to.blocks) transfers.wait_for_receivers();
-  co_await meeting.turn();
-  if (input) {
-    co_await meeting.room(dealing.bytes_of(*input, self));
-    dealing.write(*input, self, meeting.draft().data());
-    meeting.post(Dealing::length_of(*input));
+  const auto send_what_is_left_out = [&] {
     for (int shift = 1; shift < op.size(); ++shift) {
       const int target = self + shift < op.size() ? self + shift : self + shift - op.size();
       if (!dealing.is_left_out(input->partition().bytes(target))) continue;
       transfers.send_own(target, input->block(target));
     }
+  };
+  co_await meeting.turn();
+  if (input) {
+    co_await meeting.room(dealing.bytes_of(*input, self));
+    dealing.write(*input, self, meeting.draft().data());
+    meeting.post(Dealing::length_of(*input));
+    if (!is_dense) send_what_is_left_out();
   }
   const auto take_from = [&](int dealer) {
     take(op, meeting, transfers, dealer, dealing.block_for(self, dealer, meeting.note(dealer)), to);
@@ -166,6 +171,8 @@ Step deal(Operation& op, const Blocks* input, RankSet dealers, Destinations to) 
     for_each_in(dealers & ~meeting.missing(), self, take_from);
   }
   meeting.end();
+  // The receives are posted by now, which spares these messages a copy through the pool.
+  if (is_dense) send_what_is_left_out();
   if (input) op.copy_own(input->block(self), to.of(self), to.may_be_short);
   co_await transfers.finish();
 }
