@@ -190,7 +190,7 @@ Step reduce_scatter(Operation& op, View input, View output, const Partition& sha
                     Reduction& reduction) {
   SLUICE_CHECK(input.bytes() == shares.offset(op.size()));
   SLUICE_CHECK(output.bytes() == shares.bytes(op.self()));
-  if (can_halve_into_shares(op, reduction))
+  if (can_halve_into_shares(op, shares, reduction))
     return halve_into_shares(op, input, output, shares, reduction);
   if (!meets(op, reduction) || input.bytes() > op.tuning().posted_reduction_bytes)
     return reduce_scatter_by_messages(op, input, output, shares, reduction);

@@ -20,18 +20,13 @@ int share_at(int place, int ranks) {
 // Reduces the same stretch of every share.
 Step halve_pieces(Operation& op, View input, View output, const Partition& shares,
                   Reduction& reduction, std::uint64_t offset, std::size_t most) {
-  const auto piece_of = [&](const View& share) {
-    return share.part_up_to(std::min(offset, share.bytes()), most);
-  };
-  const auto piece_at = [&](int place) {
-    const int share = share_at(place, op.size());
-    return piece_of(input.part(shares.offset(share), shares.bytes(share)));
-  };
-  std::array<std::size_t, kMostRanks + 1> starts{};
-  for (int place = 0; place < op.size(); ++place)
-    starts[place + 1] = starts[place] + piece_at(place).bytes();
-  const Scratch work(op.pool(), starts[op.size()]);
-  for (int place = 0; place < op.size(); ++place) piece_at(place).read(work.data() + starts[place]);
+  const View result = output.part_up_to(offset, most);
+  const std::size_t piece = result.bytes();
+  const Scratch work(op.pool(), op.size() * piece);
+  for (int place = 0; place < op.size(); ++place) {
+    input.part(shares.offset(share_at(place, op.size())) + offset, piece)
+        .read(work.data() + place * piece);
+  }
 
   Transfers transfers(op, 2 * kMostPeers);
   int first = 0;
@@ -41,7 +36,7 @@ Step halve_pieces(Operation& op, View input, View output, const Partition& share
     const int places = op.size() / distance / width;
     const auto part_for = [&](int member) {
       const int place = first + share_at(member, width) * places;
-      return View(work.data() + starts[place], starts[place + places] - starts[place]);
+      return View(work.data() + place * piece, places * piece);
     };
     const int own = op.self() / distance % width;
     const std::size_t bytes = part_for(own).bytes();
@@ -63,27 +58,26 @@ Step halve_pieces(Operation& op, View input, View output, const Partition& share
     }
     first += share_at(own, width) * places;
   }
-  if (op.is_sound()) piece_of(output).write(work.data() + starts[first]);
+  if (op.is_sound()) result.write(work.data() + first * piece);
 }
 
 }  // namespace
 
-bool can_halve_into_shares(const Operation& op, const Reduction& reduction) {
-  return op.team().sites() > 1 && op.team().sites() <= kMostPeers && op.size() <= kMostRanks &&
-         std::has_single_bit(static_cast<unsigned>(op.size())) &&
+bool can_halve_into_shares(const Operation& op, const Partition& shares,
+                           const Reduction& reduction) {
+  return shares.is_uniform() && op.team().sites() > 1 && op.team().sites() <= kMostPeers &&
+         op.size() <= kMostRanks && std::has_single_bit(static_cast<unsigned>(op.size())) &&
          reduction.element_bytes() <= op.tuning().segment_bytes / op.size();
 }
 
 Step halve_into_shares(Operation& op, View input, View output, const Partition& shares,
                        Reduction& reduction) {
   const std::size_t piece = reduction.whole_elements(op.tuning().segment_bytes / op.size());
-  std::uint64_t longest = 0;
-  for (int rank = 0; rank < op.size(); ++rank) longest = std::max(longest, shares.bytes(rank));
   co_await halve_pieces(op, input, output, shares, reduction, 0, piece);
   // Only a first piece that is full leaves the lengths in doubt.
-  if (op.is_sound() && longest >= piece) co_await compare_lengths(op, input.bytes());
+  if (op.is_sound() && output.bytes() >= piece) co_await compare_lengths(op, input.bytes());
   if (!op.is_sound()) co_return;
-  for (std::uint64_t offset = piece; offset < longest; offset += piece) {
+  for (std::uint64_t offset = piece; offset < output.bytes(); offset += piece) {
     co_await halve_pieces(op, input, output, shares, reduction, offset, piece);
   }
 }

@@ -48,13 +48,19 @@ class Trial {
   }
 
   void reduce_scatter(std::size_t elements) {
+    reduce_into_shares(elements, /*are_equal=*/false);
+    if (size_ <= 64) reduce_into_shares((elements + size_ - 1) / size_ * size_, /*are_equal=*/true);
+  }
+
+  void reduce_into_shares(std::size_t elements, bool are_equal) {
     Operands with = operands(elements);
     std::vector<std::uint64_t> offsets{0, with.count * kWord};
     for (int cut = 1; cut < size_; ++cut) {
-      offsets.push_back(choose(elements + 1) * with.mixing.element_bytes());
+      offsets.push_back((are_equal ? cut * elements / size_ : choose(elements + 1)) *
+                        with.mixing.element_bytes());
     }
     std::ranges::sort(offsets);
-    const Partition shares(offsets);
+    const Partition shares = are_equal ? Partition(offsets[1]) : Partition(offsets);
     const auto share = [&](int rank) {
       return View(with.outputs[rank]->buffer()).part(0, shares.bytes(rank));
     };
