@@ -65,3 +65,16 @@ and 0 and 8% at 1 MiB, and 13% in one run of 16 ranks on the Zen 5. It never los
 | frames of 64 KiB; of 1 MiB, pushed whole | 7% slower at 128 KiB; no change at 1 MiB |
 | no flight limit; no copy of a pushed message; chunks of 16 KiB; rewinding the inbox after 64 KiB | all within the noise, in two runs each |
 
+## Where it stands
+Speed against the best peer of earlier runs, which is MPICH 4 up to 128 KiB and Open MPI 4 from 384, with both run between. The figures are ratios of the medians of three to five runs in turn. Each peer had the one setting
+that earlier searches favoured. The code was that of the first row above, so it still had the allowance for packing.
+
+| 33 KiB | 48 KiB | 64 KiB | 128 KiB | 200 KiB | 256 KiB | 384 KiB | 512 KiB | 1 MiB | 4 MiB |
+|---|---|---|---|---|---|---|---|---|---|
+| 1.13 | **1.10** | 1.04 | **1.13** | 1.14 | 1.16 | 0.90 | 0.88 | **0.95** | 0.91 |
+
+**The aim is met at 48 and 128 KiB, with no slack, and missed at 1 MiB.** An earlier session had 1.01, 1.12 and 0.94 for those three. At 48 KiB more than half of a step is the results and the sum,
+and streaming stores gain nothing. From 384 KiB on, both libraries are bound by memory and make the same copies. Our tags explain about half of the gap there, and the rest is not explained.
+
+Two things were not tried. A GMAC with 256-bit multiplications might halve the tags' cost on a Zen 3, but Debian 12's libraries have none. And `vmsplice` would save the sender's copy
+between nodes, but pinning costs nearly as much, and it can raise SIGPIPE.

@@ -108,6 +108,28 @@ What did not stay:
 
 An origin could keep a shared lock until a writer asks for it. That would give one round trip with the lock really held, but needs a recall from every such reader. It was not built.
 
+**The target is still missed in 28 of 72 rows.** These are ratios of the medians of three runs in turn at 596d6839, against the same four peers (three within a machine), each with one setting.
+One row of one library still varies by up to 2 between runs, so the best of several peers is flattered, and rows near 0.9 may lie on either side.
+
+| | 8 bytes | 4 KiB | 64 KiB | 1 MiB |
+|---|---|---|---|---|
+| allocated, one machine: put | 0.89, 1.00 | 0.96, 1.00 | 0.94, 0.93 | 0.78, 0.75 |
+| get | 0.96, 1.04 | 0.89, 1.07 | 1.02, 1.00 | 0.79, 1.07 |
+| accumulate | 0.61, 0.65 | 0.52, 0.87 | 1.10, 1.01 | 1.00, 0.89 |
+| created, one machine: put | 0.67, 1.34 | 0.91, 1.12 | 1.09, 1.38 | 1.31, 0.38 |
+| get | 0.74, 1.66 | 0.84, 1.00 | 1.01, 0.98 | 1.18, 0.81 |
+| accumulate | 1.05, 2.55 | 1.19, 2.34 | 1.66, 1.90 | 12.46, 8.61 |
+| created, over loopback: put | 1.12, 1.00 | 1.20, 3.06 | 0.77, 0.88 | 0.78, 1.17 |
+| get | 1.15, 9.08 | 1.00, 2.60 | 0.77, 0.64 | 0.78, 0.96 |
+| accumulate | 0.85, 0.89 | 0.88, 3.16 | 0.71, 0.67 | 0.61, 0.74 |
+
+A lock, a put and an unlock have 0.53 over loopback, 0.35 in a created window of one machine and 0.72 in an allocated one. Fenced halos of 128 KiB have 0.59 over loopback.
+A fetch-and-add at a computing rank took 158 µs over loopback. What stops the rows that miss:
+
+- **64 KiB and more over loopback.** The sender spends 12 µs on the tag of each frame and 32 in the kernel, so the tags alone allow 0.73. A batch adds a copy at each end, and one that the channel keeps.
+- **Small accumulates in shared memory** read the floating-point modes twice, which is a quarter of their time.
+- **32 puts of 1 MiB in a created window** take about 70 µs each in two copies and 270 in one, and the target mostly chooses one, since the origin has not begun to wait. That is not fixed.
+
 ## Other people's tests and programs
 
 "Several" is three local nodes, or two for two ranks, with a pool of 16 KiB.
