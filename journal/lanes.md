@@ -42,6 +42,12 @@ strangers. These were considered for a pump that is stopped with a reservation i
 | a second inbox for lanes | other lanes' packets lie behind the hole too |
 | **the agent voids the reservation, and quarantines its memory** | chosen: three compare-and-swaps a packet, and one load for other writers |
 
+| A rank was stopped | What the agent does |
+|---|---|
+| around a system call | It resets the socket, so the call does nothing when it comes. |
+| while filling a record | It passes over that record, and gives it to the flow once it is finished. |
+| while copying into another rank's inbox | It marks that place as void, by a compare-and-swap that competes with the rank's commit. No other packet uses that memory until the rank has left the lane. |
+
 **The agent has an epoll of its own.** With one shared, edge-triggered set, a rank that is stopped just after taking an event loses it for all.
 
 **The drain asks the kernel too.** With positions alone, a rank that is stopped with the reading claim would use up the fence, and block a strict recovery.
@@ -76,7 +82,7 @@ as multiples of MPICH's speed. The turns differ by up to a quarter, so small dif
 | and twice the ring and window, and no yield in a spin's first 25 µs | 2.39, 1.84, 1.98 | 1.70, 1.84, 1.68 | 1.27, 1.36, 1.31 | 1.34, 1.14, 1.13 |
 
 The second row is what ships. Without it a filling inbox was copied into the pool, the pool overflowed, and 250 to 860 lanes closed in a run.
-The third is worth taking once its cost in memory and in resent bytes has been measured.
+The third looked worth taking, but after [a profile](flood.md) the larger rings gained too little.
 
 | Ablation | ms for a step of the flood |
 |---|---|

@@ -4,6 +4,9 @@ The aim was twice the best peer's speed on the flood, and a lead in every other 
 [the collector's credit](collector-intake.md) each have their own trials. This entry measures them together, at bce9bdbb, against the
 release (bd9037a, "old") and four peers. **Two of eleven targets are met.** Ten cases are level with old or faster, and one is slower.
 
+This was before anyone had profiled the flood. [The next entry](flood.md) does, and its figures replace these for the floods, the bursts, the
+defaults and the small halos.
+
 ## Method
 
 An idle virtual machine with 32 cores of an AMD EPYC and 128 GiB played all nodes, on loopback. Each case ran as
