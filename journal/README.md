@@ -114,6 +114,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [lanes](lanes.md) | sockets that a machine's ranks share; closing as the one answer to trouble; ranks that are stopped in a lane |
 | [latency](latency.md) | the cost of one message; epoll or io_uring |
 | [cheap-calls](cheap-calls.md) | the survey's cliffs: vector registers, waking the progress thread, the cost of a call, scans, datatypes and kernels |
+| [bulletins](bulletins.md) | collectives within a machine in shared memory, with no messages; dropping the couriers; a reduce-scatter among few machines |
 | [copies-in-a-machine](copies-in-a-machine.md) | two copies after all, and when a peer is hurried |
 | [gpu-buffers](gpu-buffers.md) | CUDA's memory as one more layout, noticing the driver, and naming an unreadable buffer |
 | [windows](windows.md) | one-sided communication on ordinary messages, its speed, and other people's tests |

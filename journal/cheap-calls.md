@@ -58,8 +58,7 @@ ping-pong, and Open MPI is there. Each trial alone, as the geometric mean of 13 
 
 Compiler options did little: 3% for TLS descriptors, no PLT and no `rep stos`. Link-time optimisation gave 13% at first, but saves only 3 to 5% of the
 instructions now, and costs each link 30 s of a processor. What would close the gap is a mailbox for each pair of ranks, which needs no shared tail,
-and short collectives that meet in shared memory with no messages. Both are a second way to do a thing, for a microsecond, and were not built.
-Nor were ready-made requests for `MPI_PROC_NULL`, since a failed job's error must go to the handler of the request's communicator.
+and short collectives that meet in shared memory with no messages. The mailbox was not built, and the meetings [came later](bulletins.md).
 
 ## Scans, datatypes and kernels
 
@@ -76,7 +75,7 @@ Stamps alone would have told only the ranks *above* a wrong length. So a rank th
 The first version let a rank with no room for a huge element fail before it had sent anything, which left the others waiting; a test caught that.
 The kernels keep their bits because each result was already fixed by its operands, NaNs included.
 
-## Where it stands
+## After the first pass
 
 Geometric means of `bench/survey` on 8 ranks, as speeds against the best peer in each row, with the number of rows under 0.5. The aim was 1.15 and none, and it is missed.
 
@@ -98,3 +97,52 @@ a lane, where it took 9 on a shortcut. A lane for each rank gave 25% of that bac
 
 NAS LU, MG, FT and CG, SPECFEM2D, and Devito's basic, diag and full modes ran on 8 ranks of the busy Zen 5, against the better of the same two peers, or for Devito against MPICH 5.
 As 4 nodes the medians of three turns were 0.81, 0.93, 0.98, 0.76, 0.91, 1.07, 0.87 and 0.77, with single turns from 0.50 to 1.35. On one node, in two earlier turns, their mean was 1.02.
+
+## A second pass
+
+Short collectives in a node have [their own entry](bulletins.md). These are the other changes, each on the row that it is for. Instructions are Callgrind's.
+
+| µs | before | after | best peer |
+|---|---|---|---|
+| Two requests with `MPI_PROC_NULL` and their wait: a word for each in a table, and no lock. They took 1,975 instructions | 0.24 | 0.055 | 0.04 |
+| `MPI_Test` of a pending request: no list of one request, and a short way out of an idle call. It took 624 | 0.074 | 0.048 | 0.033 |
+| `MPI_Test` of a null request | 0.0115 | 0.0087 | 0.0085 |
+| `MPI_Testsome` among 30, and among 2,000, for each message. It read one message and looked at all requests; it now reads on while messages find their receives | 0.83; 11.4 | 0.47; 0.57 | 0.28; 3.2 |
+| `MPI_Testsome` of 1,000 between nodes: it looked at them again before it read its lanes | 6.2 | 3.2 | 3.0 |
+| An eager send on an idle channel skips the queue, and a single slot skips the search for runs. 30 messages and a wait, for each | 0.61 | 0.52 | 0.27 |
+| A writer that fills one inbox cell after another takes the cell after next with `prefetchw`. The same row | 0.52 | 0.44 | 0.27 |
+
+**What failed.**
+- The first null-peer handle held its communicator in its own bits, and so needed no table. `mpi.errors` then showed that a second wait on it was no longer refused.
+- Fetching the very next cell for writing made a ping-pong and a swap 10 to 20% slower, since the reader polls that one. The first pass had probably tried only a shared fetch,
+  which is what `__builtin_prefetch(p, 1)` compiles to without `-mprfchw`.
+- Link-time optimisation, TLS descriptors, no PLT and no `rep stos` again gained nothing that showed through the noise.
+
+## Where it stands
+
+`bench/survey` on 8 ranks: 228 rows in C, Fortran and mpi4py, with medians of three alternating turns. Each figure is a geometric mean of speeds against the best peer in each row.
+The Zen 3 was idle but for the two shapes, which ran side by side, and had all four peers in two settings each. The Zen 5 was shared, and had five peers or settings on one node and four on four.
+MPICH 5 had no Fortran rows, and Debian's peers and bd9037a no mpi4py rows.
+
+| | Zen 3, 5543c67e: 1 node | 4 nodes | Zen 5, 1909c7bd: 1 node | 4 nodes | aim |
+|---|---|---|---|---|---|
+| all rows | **1.29** | **0.79** | **1.43** | **0.91** | 1.15 |
+| each turn | 1.22, 1.28, 1.37 | 0.76, 0.76, 0.86 | 1.40, 1.44, 1.48 | 0.95, 0.92, 0.85 | |
+| rows under 0.5 | 6 | 36 | 1 | 11 | 0 |
+| bd9037a in the same turns, and its rows under 0.5 | 0.68 (48) | 0.59 (76) | | | |
+| blocking collectives | 1.74 | 0.88 | 2.01 | 0.94 | |
+| nonblocking ones | 1.49 | 0.80 | 1.75 | 0.87 | 1.0 |
+| with 500 µs of work to overlap | 1.05 | 0.85 | 1.00 | 0.88 | |
+| ping-pong, 8 bytes | 0.55 | 0.49 | 0.72 | 0.73 | 0.8 in a node |
+| `MPI_Test` of a null request; of a pending one | 0.82; 0.60 | 0.61; 0.52 | 0.88; 0.62 | 0.90; 0.58 | 0.8 |
+| `MPI_PROC_NULL` | 0.95 | 0.36 | 0.65 | 0.65 | |
+| Fortran; mpi4py | 1.29; 0.79 | 0.76; 0.89 | 1.74; 1.07 | 1.05; 0.81 | |
+
+Over both shapes that is 1.01 on the Zen 3 and 1.14 on the Zen 5. **So the aim is met on one node, and missed on four and over both.** What is left:
+
+- **A small message in a node** takes 0.6 to 0.8 µs against 0.45, and rows of many take twice the peers' time. It is still over 3,000 instructions, spread evenly, and its writer waits in a fence
+  for the cell that the reader polls. Without that fence wake-ups would be lost.
+- **Between nodes** the worst rows are single messages and swaps, which pay for [lanes](lanes.md) and tags, and [a sparse alltoallv](bulletins.md#between-machines). On the Zen 3, 48 of those rows ran at under 0.9
+  of bd9037a's speed, small swaps and ping-pongs at about half of it. On one node 6 did, among them the ping-pong at 0.86.
+- **Noise.** A row that only packs is as fast as its slowest core, and takes either 2.5 or 4.1 µs from run to run with the same code. The Zen 5's one row under 0.5 is of that kind. On the Zen 3 such rows were
+  slower on four nodes than on one, which we could not explain, nor reproduce on the Zen 5.
