@@ -556,13 +556,13 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | RV3 | `fault.large_messages.OnlyDelay.resets` failed once under ASan, with right answers but no connection counted as lost. The test is unchanged, and a sender now counts a connection that is lost under a push | The review added this row. **A fair fix.** The report missed a loss that it is documented to count, and a unit test now demands it. Nothing shows that this caused that failure, though: the test still needs a reset to meet a message by chance. Both ends may now count one loss, so three can satisfy `test_corruption`'s demand for five. |
 | LD5 | The `signals` scene of `tests/libfabric` demanded that `MPI_Init` leave every handler alone. The library now takes an unhandled SIGSEGV, to name the call with a bad buffer. The scene allows that only if the handler lies in our library and there was none before | **Sound, and as strict about libfabric.** The old test was outdated by the requirement that an unreadable buffer end the job with a line that names the rank and the call. A handler that libfabric or a provider leaves, on SIGSEGV too, lies outside our library and still fails the scene. Ours cannot hide it, since it replaces only the default action. The checks of the other signals and of the thread masks are unchanged. We read the code and did not run it. |
 | LD6 | `connections.cpp` closes and reopens every descriptor on purpose. TSan reported that as a race with the `epoll_wait` of the watcher, which now wakes every few milliseconds. That program alone suppresses reports whose access is that call. No assertion has changed | The test was wrong under TSan, and its assertions are as strict. By reading, the suppression covers every scene of that program, where it would also hide a close by the library that races with that call. |
-| MN1 | `make endurance` compared a step's time with the same job's earlier one, and failed on a host whose load had risen. The job now takes turns with a fresh one, under the same limit of 1.5 ([endurance.md](endurance.md#the-run)). Its check of descriptors became stricter, and it now also demands that lanes, connections and recoveries are still in use at the end | Not yet reviewed. |
-| EG1 | The simulator's bound on held bytes counts half a loan beside ample credit (CO1). Its freezes in a lane skip only the gaps between pauses, and only on the paused machine (LA5) | Not yet reviewed. Both are narrower than before, and 100,000 seeds pass. |
-| EG2 | `bulk_connections_lost` is the larger of the senders' and the receivers' counts, and no longer their sum, so `test_corruption` again needs five connections (RV3). The unit test of a reset under a push reads that figure | Not yet reviewed. No fault test has changed. |
-| EG3 | The ranks of MPICH 5's test on several hosts get SIGUSR1's default action back (LD3). TSan's suppression holds only in the two tests that replace the descriptors (LD6). Naming the replacing function was narrower still, but TSan lost its stack in one run of three. The old pattern `^epoll_wait$` never matched the interceptor's name, so that test failed in about one run of six. The audit gains `lanes-meddled-always`, in which every segment meets a trick, and `lanes-replayed`, in which a running job gets segments twice (LA2) | Not yet reviewed. No check was removed. |
-| EG4 | `run_job` no longer takes a process that is older than its job for one that the job has left. Its list of earlier processes missed an orphan in 17 of 400 tries while the parent was dying, as the sweeper of a killed machine is in `fault.collectives.Fatal.machine_killed` | Not yet reviewed. Every process of a job is at least as young as its launcher, so none escapes. |
-| EG5 | The tests of a sentinel that misses an `execv` and of a helper with the program's id were expected to fail, and must now pass. The first runs under all four launchers, so it demands no line of ours where it demanded an empty standard error. The second's wrapper now collects the helper that it kills, which would otherwise fail the job as an orphan | Not yet reviewed. `srun` and `mpirun` print a line of their own for exit code 5. |
-| CA1 | `AShortAllreduceOnFourMachinesHasNoRankSendToTwoOfThem` lost its assertion that no rank sends to two machines, and that part of its name. It had not failed: the couriers that it described were [removed](bulletins.md#between-machines) | Its count of the messages between machines stays. Not yet reviewed. |
-| LT1 | A rank now has a lane of its own, up to four. So with the eight ranks of `ranks_that_are_stopped_in_a_lane_hold_up_no_other` no stopped rank sent on the lane of the pair that must go on. The test then failed once, with all steps in time but only 9 lanes closed, where it demands over 10 as proof that it has met its case. It now has ten ranks, so that one on each machine shares that lane, as before. The simulator draws how many lanes two machines may have, so that its ranks still share them | Not yet reviewed. Its limits, pauses, seed and checks are unchanged. It is skipped on under ten cores, not eight. |
-| LT2 | The long spin went from 2 to 4 ms. So that ranks still fall asleep in them, the pauses of `wakeups.cpp` reach 5 ms and not 3, and those of the scene `sleepers` last 5 ms and not 2 | Not yet reviewed. Neither had failed, and no limit or check has changed. |
-| HA1 | `LockKind::kSharedAhead` is gone, since a reader now queues and then asks to pass. The simulator's readers send `kJumpQueue` after half of their queued requests, where half used to ask with that kind. The unit test of `LockWord` makes the same two checks through `try_lock_for_queue`. No check or limit has changed | Not yet reviewed. |
+| MN1 | `make endurance` compared a step's time with the same job's earlier one, and failed on a host whose load had risen. The job now takes turns with a fresh one, under the same limit of 1.5 ([endurance.md](endurance.md#the-run)). Its check of descriptors became stricter, and it now also demands that lanes, connections and recoveries are still in use at the end | **Sound, and as strict on balance.** The old measure was wrong on a shared host, and the limit and seed are unchanged. The new one also sees a slowing in the first third, which the old did not. It no longer sees one that a fresh job shares, as from something left in the kernel, or one that a pause of seconds cures. The check of descriptors is stricter. An earlier commit also dropped the demand for a recovery in every window: the last third now needs a tenth of the second's. We read the code and did not run it. |
+| EG1 | The simulator's bound on held bytes counts half a loan beside ample credit (CO1). Its freezes in a lane skip only the gaps between pauses, and only on the paused machine (LA5) | **Stricter.** The bound is never larger than before, and `inflows.cpp` does halve the loan. A freeze is skipped in fewer cases, and no check has changed. |
+| EG2 | `bulk_connections_lost` is the larger of the senders' and the receivers' counts, and no longer their sum, so `test_corruption` again needs five connections (RV3). The unit test of a reset under a push reads that figure | **Stricter** for the fault test, since one loss no longer counts twice. The unit test is as strict, and a new one shows the double count. The figure is now a lower bound: losses that only a sender sees do not add to those that only a receiver sees. |
+| EG3 | The ranks of MPICH 5's test on several hosts get SIGUSR1's default action back (LD3). TSan's suppression holds only in the two tests that replace the descriptors (LD6). Naming the replacing function was narrower still, but TSan lost its stack in one run of three. The old pattern `^epoll_wait$` never matched the interceptor's name, so that test failed in about one run of six. The audit gains `lanes-meddled-always`, in which every segment meets a trick, and `lanes-replayed`, in which a running job gets segments twice (LA2) | **Stricter** for SIGUSR1 and for the audit; both new scenarios kept their promises when we ran them. The suppression holds in fewer tests, but it now matches, so in those two it does hide any race whose access is `epoll_wait`. That is what LD6 had accepted. |
+| EG4 | `run_job` no longer takes a process that is older than its job for one that the job has left. Its list of earlier processes missed an orphan in 17 of 400 tries while the parent was dying, as the sweeper of a killed machine is in `fault.collectives.Fatal.machine_killed` | **As strict.** It leaves out only processes that began before the launcher, which the job cannot have started. One of the same clock tick still counts. |
+| EG5 | The tests of a sentinel that misses an `execv` and of a helper with the program's id were expected to fail, and must now pass. The first runs under all four launchers, so it demands no line of ours where it demanded an empty standard error. The second's wrapper now collects the helper that it kills, which would otherwise fail the job as an orphan | **Stricter,** since both must now pass, and the first under four launchers. It would no longer notice a line on standard error that lacks `sluice:`. The second demands the same exit code and checkpoint, and passed when we ran it. |
+| CA1 | `AShortAllreduceOnFourMachinesHasNoRankSendToTwoOfThem` lost its assertion that no rank sends to two machines, and that part of its name. It had not failed: the couriers that it described were [removed](bulletins.md#between-machines) | **Looser, and rightly so.** The assertion described a mechanism that is gone, and no promise. The count of messages between machines stays exact. |
+| LT1 | A rank now has a lane of its own, up to four. So with the eight ranks of `ranks_that_are_stopped_in_a_lane_hold_up_no_other` no stopped rank sent on the lane of the pair that must go on. The test then failed once, with all steps in time but only 9 lanes closed, where it demands over 10 as proof that it has met its case. It now has ten ranks, so that one on each machine shares that lane, as before. The simulator draws how many lanes two machines may have, so that its ranks still share them | **As strict.** The load was changed after a failure, but the old one no longer met its case: with four lanes, only a fifth rank shares the first one's. Limits, pauses, seed and checks are the same, and more ranks are stopped. It passed when we ran it. Hosts with 8 or 9 cores no longer run it. |
+| LT2 | The long spin went from 2 to 4 ms. So that ranks still fall asleep in them, the pauses of `wakeups.cpp` reach 5 ms and not 3, and those of the scene `sleepers` last 5 ms and not 2 | **As strict.** With the old pauses a rank would seldom have fallen asleep, so the tests would have passed without meeting their case. A given end of a spin is now met by three fifths as many pauses. |
+| HA1 | `LockKind::kSharedAhead` is gone, since a reader now queues and then asks to pass. The simulator's readers send `kJumpQueue` after half of their queued requests, where half used to ask with that kind. The unit test of `LockWord` makes the same two checks through `try_lock_for_queue`. No check or limit has changed | **As strict.** The same two states of the word are checked, and the simulator's readers pass as often as before. They ask only once, so the repeated asking during a pause is tested only by `mpi.windows`. |
