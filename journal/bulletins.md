@@ -32,6 +32,8 @@ That of a long broadcast is one copy into shared memory, beside one copy out on 
   the proof of a deadlock are unchanged. The price is a packet for each sleeper, which the late rank pays.
 - **Stray stores.** A note's head is sealed with a checksum whose key is the round, so a damaged head looks like one that is not there yet. Its owner writes it again every 2 s.
 - **Every operation that may use a bulletin begins there,** whatever its length. So ranks that disagree about a length always meet, and get an error where messages could hang.
+  Two mistakes that MPI forbids still split a team between a bulletin and messages, which a review confirmed: `MPI_IN_PLACE` on only some ranks of an alltoall, and a user's
+  operation on only some ranks of a nonblocking reduction. Such a job now waits and prints the deadlock's message, where it used to finish.
 - **A user's function gets a private copy** of its left operand. Some overwrite it, and here other ranks would read that.
 
 ## What each step gained
