@@ -12,7 +12,7 @@ The floor is what two waves on bare sockets take, which was 20 ms on those machi
 | A fixed `SO_SNDBUF` of 32 KiB | An earlier trial gave medians of 14 to 16 ms behind the shaper below. It would throttle any fast or distant network. |
 | `SO_SNDBUF` that follows the rate | Not built. The kernel's wake-ups would come free. But most systems cap it at 416 KiB, and setting it ends the automatic sizing for good. |
 | One budget in the machine's shared memory | Not built. It needs words that a stopped rank or a stray store cannot spoil, and it misses a bottleneck at the receiver. |
-| Leaving this data out of the drain | Not built, and not measured. The promise is a drained network. |
+| Leaving this data out of the drain | The promise is a drained network. It also gains nothing: see below. |
 | **Each connection may hold what it delivers in 8 ms and two round trips** | The shares of any bottleneck add up to its rate, so the limits add up to that time. It needs no shared state. |
 
 The rank reads `SIOCOUTQ` before each write. No event reports an acknowledgement, so a write that is held back sets a timer.
@@ -31,6 +31,14 @@ Eight network namespaces with four ranks each, behind ports of 300 Mbit/s with d
 | with pushes, on an idle 32-core machine | 10, 10, 10 | 16 | 0 of 62 | 16.8, 16.4, 16.3 |
 
 In the one slow recovery an agent's timer was 55 ms late, and four of the eight were excused as frozen. The host was running several builds.
+
+**Leaving the connections out of the drain** was tried later, at `b020b2b0`, in two turns on 8 cores. It does not replace the limit, because the recovery's own records wait in the same queues.
+
+| | median of each run, ms | longest | over 100 ms | 15 steps, s |
+|---|---|---|---|---|
+| the limit, and a full drain | 11, 10 | 22 | 0 of 39 | 16.6, 16.4 |
+| the limit, and the connections left out | 11, 11 | 22 | 0 of 41 | 16.7, 16.4 |
+| no limit, and the connections left out | 56, 83 | 186 | 10 of 42 | 19.2, 18.5 |
 
 A stream of 1 MiB messages on loopback made 2.14 GB/s (1.86 to 2.49) with the limit, and 2.14 (1.97 to 2.43) without, as means of six runs in turn on a Zen 3.
 
