@@ -32,7 +32,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [a-thousand-machines](a-thousand-machines.md) | the first large run: what it showed, and what went wrong |
 | [second-thousand](second-thousand.md) | the second: why some recoveries are still slow, and why the main job gained nothing |
 | [pausing-ranks](pausing-ranks.md) | resting the computing threads during a stop gains nothing; what each phase of a recovery waits for |
-| [third-thousand](third-thousand.md) | the third run on 1,000 machines, 32,768 ranks, a restart, and three peers on 48 machines |
+| [third-thousand](third-thousand.md) | a third run on 1,000 machines that got only 400: recoveries, 32,768 ranks, a restart, and three peers on 48 machines |
 | [direct-links](direct-links.md) | which pairs of machines get a direct link, and when they lose it |
 | [routing-and-radix](routing-and-radix.md) | relays or direct links, the tree's radix, global or local recovery |
 | [status](status.md) | seeing into a job with silent machines, and proving a deadlock |

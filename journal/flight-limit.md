@@ -74,10 +74,17 @@ bd9037a's 383, but it broke the promise, and was taken out. **That run was not c
 puts more on the links, and the delays in the four slow recoveries that we read were all of links' data. A run to separate the two failed, because its library and launcher were
 of different builds.
 
-## What is open
-- Today's code has the ample credit, and has not run on these machines. Repeat the first job with one, two and four packets as the least.
-- 1,000 machines have not been tried, and computing threads are not paused during a stop.
-
 ## With lanes and ample credit
 
-The same job on another 48 machines, at `b01dc834`: none of 102 recoveries was over 100 ms. The median was 33 ms, and the longest 99.
+The same job, on two more clusters of 48. Lanes do not open at their round trips.
+
+| | recoveries | median, ms | longest | over 100 ms | two idle waves on bare sockets, median |
+|---|---|---|---|---|---|
+| `b01dc834` | 102 | 33 | 99 | 0 | 10 |
+| that, with [a trace](pausing-ranks.md#what-each-phase-waits-for) | 52 | 35 | 86 | 0 | |
+| `148cf19c`, on slower machines | 102 | 41 | 105 | 1 | 18 |
+
+In the slow one the collector's machine heard nothing on any link for 84 ms, while its timer ran on time. A collector cannot be fenced, so the drain waited.
+
+Ample credit with today's limit thus has 1 of 256 over, which points at the looser limit as the cause of the 7 of 161. That limit was not run again, so this is no proof.
+The near doubling of the light steps that a looser limit gave is still not taken.

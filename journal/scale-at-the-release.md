@@ -35,7 +35,7 @@ that it was frozen. The *strict* time leaves out nobody, so it is the one to com
 | storm at `f397937` | 12 | 96 | 176 | 176 | 6 (50%) | 1.2% |
 | for comparison, two idle tree waves on bare sockets | 600 | 23 to 39, by radix | | 126 | 1 | |
 
-![The distribution of recovery times on 1,000 machines, and their median from 256 machines up](../docs/images/scale.png)
+![The distribution of recovery times on 1,000 machines, and their median from 256 machines up](scale-at-the-release.png)
 
 A recovery of the incast [fenced](../docs/protocol.md#the-fence) 5.5 machines and 2.8 links on average, of the 20 that it may.
 Its median divides into 11 ms until a root had heard of the overflow, 29 ms until a root decided to resume, and 20 ms until the last

@@ -1,11 +1,23 @@
-# Some recoveries on 1,000 machines take over 100 ms
+# Some recoveries take over 100 ms
 
-**How it showed.** On 1,000 virtual machines, 15 of 224 recoveries took longer than P3's 100 ms. With 4,096 ranks as 1,000 nodes
-of one virtual host of 32 cores, it depends on how much processor time that host loses to others. When it lost 12%, none of 100
-recoveries in an incast and 14 of 200 in a storm were over, and the longest took 171 ms. When it lost 27%, 41 of 99 and 113 of
-206 were over, and the longest took 305 ms.
+**How it shows.** With 4,096 computing ranks on 400 virtual machines of one core, [13 of 364 recoveries](../third-thousand.md#recoveries) took longer than P3's 100 ms, and the longest took 149.
+With halos of 1 MiB on 48 machines of 8 cores it was [1 of 256](../flight-limit.md#with-lanes-and-ample-credit). The first release had 15 of 224 on 1,000 machines, where this code has not run.
 
-**Cause.** On one host, the slow recoveries wait for a processor. We ran both cases as 100 nodes on 3 cores, which is as crowded, with a prefill of 57 MiB. For that
+**Cause, on real machines.** A recovery ends when its last machine resumes, and a shared machine or its network stalls now and then. In 11 of the 13, the last machine had heard nothing on any link for 98 to 119 ms,
+and no protocol can bring it a resume then. Two waves on bare sockets, beside busy loops on the same machines, took over 100 ms in 44% of their tries.
+
+**What does not help.** [Pausing the ranks, by a timer or by SIGSTOP, a wider tree, and fencing sooner](../pausing-ranks.md) gain nothing or 3 ms. Nor do [priorities](../routing-and-radix.md#who-gets-the-core).
+
+**Still open.** The promise needs machines that do not stall, and we have had none to try.
+
+**Test.** `bench/scale` has the cases for real machines. `make test-100-ms` runs `tests/e2e/recovery_time.py` on one host, which needs 32 idle cores, or 3 with `TEST_NODES=100`.
+
+## On one host
+
+With 4,096 ranks as 1,000 nodes of one virtual host of 32 cores, it depends on how much processor time that host loses to others. When it lost 12%, none of 100
+recoveries in an incast and 14 of 200 in a storm were over, and the longest took 171 ms. When it lost 27%, 41 of 99 and 113 of 206 were over, and the longest took 305 ms.
+
+There the slow recoveries wait for a processor. We ran both cases as 100 nodes on 3 cores, which is as crowded, with a prefill of 57 MiB. For that
 trial each agent logged every record of a recovery, and the kernel's count of its time on the run queue at each sleep and waking. From the last resume
 we followed the records back to the first rejection. In the storm, 23 of 106 recoveries were reported as over 100 ms, and the longest as 135 ms. By the
 host's own clock 21 were, and their time went as follows.
@@ -28,14 +40,6 @@ none of 60 was over. With a core for each of 1,000 [simulated machines](../a-hun
 - **One recovery can follow another.** A machine that overflows, and is fenced before it has said so, needs the next recovery, whose time counts from that rejection. This happened
   in 2 of the 21, and in 4 of 6 in a shorter run. But in each of them that machine was running or waiting for a core all the while, and never slept for the earlier resume.
   The next recovery must hear from it, so starting that one sooner would not end it sooner.
-
-This does not explain the 1,000 virtual machines, each of which had a core for one agent and its ranks. [What is known of those](../second-thousand.md#the-slow-recoveries-are-slow-after-the-decision)
-points to stalls of their hosts.
-
-**Still open.** We found no fault of ours to fix. A pass on one host would not prove the promise on 1,000 machines.
-
-**Test.** `make test-100-ms` runs `tests/e2e/recovery_time.py`, which needs 32 idle cores, or 3 with `TEST_NODES=100`. The form for real machines is in
-`bench/scale`.
 
 **What failed on the way.** The agent asks for time slices of 0.5 ms, and is mostly preempted in the middle of a turn, so we tried longer ones. The storm's median was 68 and 102 ms in
 two runs with 0.5 ms, 82 and 109 with 3 ms, and 108 and 88 with 10 ms. That is no gain that this host could show.
