@@ -2,6 +2,7 @@
 
 These are the promises that could be seen to break, as the project's brief and documents made them at `1c29f27`. A row keeps its id and its
 wording even where the code falls short of it. Add new rows at the end of a table.
+[The newest check](#the-last-check-with-lanes-bulletins-windows-restarts-and-gpu-buffers) is at the end of this page.
 
 A test is named as ctest knows it, or by the beginning that several share: `ctest --preset release -R '^launch.join'` runs one. The results are those of `3375105`, in the release build, on one busy host of 32 cores.
 All ctest tests on this page passed in one run of CI there, except `launch.slurm_ending` (see D53). [Other checks](#other-checks-of-that-commit) were made beside it.
@@ -157,3 +158,55 @@ The last checks were also made by people who wrote none of the fixes. The runtim
 | 1,000 with random faults (seeds 990000 to 990999) | `a628ae2` | 997 kept them. Two healthy starts failed: [one for a bug that is now fixed](bugs/damaged-call-passes-for-a-wrong-secret.md), and [one for an open bug](bugs/refusal-across-the-join-kills.md). In the third the check resumed an agent that was to stay stopped |
 | 1,000 more (seeds 991000 to 991999) | `2db550f` | All kept them, with 2,713 faults, 14,036,171 messages and 46,740 recoveries |
 | 103 reproductions of the bugs that were open at `1c29f27`, and the 14 about failure twice more | `a628ae2` | None showed its bug |
+
+## The last check, with lanes, bulletins, windows, restarts and GPU buffers
+
+This was made on `148cf19c` by a model that wrote none of the code, with programs that are not in this repository. No failure was rerun to make it pass.
+The rows above still hold as promises, except that lanes have replaced the datagrams of D41, and that a lost machine gives exit code 75 in D16. These are new:
+
+| Id | Promise | How it was checked | Result |
+|---|---|---|---|
+| L1 | Lanes keep P1 to P6. A lane's failure, or a rank that is stopped in one, is only delay. ([lanes.md](../docs/lanes.md)) | 908 of the recorded jobs below carried packets on lanes, 7.1 million in all | Kept |
+| L2 | A row of `MPI_Isend` arrives in order, also if its sender then computes or sleeps. | 66,770 recorded rows; 120 rows after which the sender stayed outside MPI | Kept; the latest came after 6.3 ms |
+| C1 | Every collective gives the documented bits, on bulletins as with messages. ([collectives.md](../docs/collectives.md)) | 355,042 recorded results of 16 calls: blocking, nonblocking and persistent, on 14 changing communicators. Without faults also up to 4 threads, and 16 pairs of type and operation against `bd9037a`'s bits | Kept |
+| C2 | Ranks that disagree about a length get an error or wait, and nothing is written past a buffer. | 312 cases each for alltoall and reduce-scatter; for seven more calls before the last changes | Kept. Between machines a reduce and an allreduce waited, as is allowed |
+| C3 | A nonblocking collective goes on while its rank computes, or while another of its threads waits. | Chains of three and four collectives | Kept |
+| W1 | A one-sided operation takes effect once, and accumulates are atomic. An exclusive lock excludes. ([windows.md](../docs/windows.md)) | 235,491 recorded checks of counters, tickets and blocks, in three kinds of window | Kept |
+| W2 | Those who wait for a dead rank's lock get the job-fatal error. | Only where a drawn fault met a lock | No survivor hung |
+| W3 | Readers that hold a lock pass waiting writers. | 100,000 reads | Kept, since the fix below |
+| R1 | No message crosses attempts, and no old rank runs beside a new attempt unless it was frozen. The state is right, no checkpoint is lost, and nothing is left. ([restarts.md](../docs/restarts.md)) | 100 jobs with restarts | Kept |
+| R2 | With a restart and a spare left, the job succeeds. Exit code 0 means that one attempt finished on every rank. | The same | The second is kept. The first is kept but for [one machine's exit code](bugs/exit-codes-differ-at-the-end.md), once |
+| G1 | A GPU's buffers give the same data and bits as the host's. ([gpu.md](../docs/gpu.md)) | 88,646 recorded messages and sums, with the stand-in driver | Kept. This check used no GPU |
+
+Each machine was a process in a network namespace. About 20 jobs at a time shared 8 cores, beside the CI.
+
+| Check | Result |
+|---|---|
+| 129 recorded jobs with chosen faults, and 24 doctored records | All kept their promises, with 252 faults, 1,904,399 messages and 6,319 recoveries. Every doctored record was rejected. The latest error came after 26.9 s |
+| 1,000 with random faults (seeds 1802000 to 1802999) | All kept them, with 2,732 faults, 11,259,515 messages and 50,736 recoveries |
+| 200 with random faults and a wider client, which adds L2, C1, W1 and G1 while the pools are full, also on machines of unequal size (seeds 1804000 to 1804199) | All kept them, with 536 faults, 1,654,452 messages and 8,747 recoveries |
+| 100 with `--restarts 3 --spares 2`, 53 with `--join` and 47 with `--hosts` (seeds 1805000 to 1805099) | 99 kept them, with 143 faults and 170 attempts in all. In 1805021 an agent was killed 2 ms after the last rank had left `MPI_Finalize`. Its machine exited with 75 and the others with 0; all results were right |
+| 24 reproductions of the bugs of `bd9037a` | None showed its bug. Six first lacked a newer compiler, MPICH 5 or libfabric 2, and were then given it. The one for ARM reported its bug, because it does not look for the header that is now generated; with that folder it compiles |
+| 2,850,000 simulator seeds (10000000 to 11849999, and 20000000 to 20999999) | **14 failed,** for the three causes below. The aim was five million, but the CI left too little time |
+
+- **12 seeds end with "the job is busy, but gets nowhere":** 10091024, 10098076, 10930667, 11080114, 11146423, 11172242, 11191096, 11808181, 20003921, 20082617, 20431346 and 20620147. The checker is wrong there. In each, a lane's `stuck_after` was drawn at under 1.3 ms, where the shipped one is 60. Agents
+  then look at their lanes some 6,000 times a second, as we counted in two of them, while they wait 11 to 20 s for a lost process, which uses up the checker's million events. In a copy with only that number raised, all of them pass.
+  The simulator was not changed, so a million seeds will usually have a few. Looks that are only a timer's should not count.
+- **In 10144576 a job survives a cut of 11.5 s,** which began 15 ms after a stall of 533 ms had ended. The machine that was cut off put part of the silence down to another fault. [The limits](../docs/limits.md#failure) allow that for a fault during
+  the cut; this one was just before it. The links' verdict had not changed in the commits under review.
+- **In 20482423 a healthy job fails,** with "machine 4 took no data for 33.0 s". Machine 0 is cut off four times for 9.1 s, from the start, with gaps of 107 to 123 ms. Machines 0 and 4 dial each other in none of the gaps, nor in the 1.3 s between the
+  last cut and the failure. It is a chain of short faults, but the gaps are longer than the 20 ms that the limits ask for. So we count it as a fault of the runtime, and it is **open**. We did not find out why the link dials so seldom. No answer was wrong.
+
+**Found before that commit, and fixed.**
+
+- **Two readers behind two writers hung.** A reader's patience doubled each time that it passed a writer, so 15 reads took 6.6 s, and 30 would have taken 60 hours, with no notice of a deadlock. `07d9c6d7` bounds the share of the time.
+- **Tethers would have killed healthy jobs with `--restarts` before Linux 5.6,** as on RHEL 8. There the close of any reader of a pipe signals all the others, so the first rank to exit would kill its machine's other ranks. This was read in the kernel's
+  source, and not run. `57c478bc` gives such kernels no tethers.
+
+**The other complaints on earlier commits.** One of 160 jobs with restarts had a machine stopped for 13 s as it ended, and that machine alone exited with 75. And 20 of 120 jobs of the wider client deadlocked,
+which Sluice rightly announced. The mistake was the check's: with four ranks, every sixth seed chose one rank as both collectors.
+
+**Tried only on earlier commits,** with no find: machines of 104 to 400 ranks under a flood, faults while the list of 36 machines travels, the notice of a deadlock on bulletins, 48,000 collectives on one communicator, and the wider
+client's calls under ASan and TSan.
+
+**Not checked here:** the fuzzers, which the CI runs; a writer's longest wait; accesses outside a window; restarts under Slurm, or with a lost front; more than one host; and any other kernel or processor.
