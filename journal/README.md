@@ -102,6 +102,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [benchmark-workload](benchmark-workload.md) | making the main job fair to every library |
 | [baseline](baseline.md) | the commit that later figures are held against |
 | [speed-at-the-release](speed-at-the-release.md), [scale-at-the-release](scale-at-the-release.md) | the first release's full tables, on one host and on clusters, with every target that was missed |
+| [speed-of-the-second-release](speed-of-the-second-release.md) | the final code against the first release, the first version, the floor and four peers; every run, and each target as met or missed |
 | [a-hundred-thousand](a-hundred-thousand.md) | a model of an incast on up to 12,500 machines, and how far to trust it |
 | [waiting](waiting.md) | spinning, sleeping and priorities on shared cores |
 | [spinning-and-sessions](spinning-and-sessions.md) | a spin rule that cannot latch into sleep; handing a core over without a yield |
