@@ -70,7 +70,7 @@ From a fault until the ranks were past `MPI_Init` again, with three machines in 
 | over ssh | 0.10 to 0.13 s | 34.9 s |
 | `--join` | 0.09 to 0.11 s | 52.9 to 53.1 s |
 
-4,096 ranks as 512 local nodes on 24 busy cores lost a machine, and had run again on a spare and finished 14 s later. No restart has been tried on separate hosts.
+4,096 ranks as 512 local nodes on 24 busy cores lost a machine, and had run again on a spare and finished 14 s later. [One on 400 real machines](third-thousand.md#faults) took 45.5 s.
 
 ## What an independent test found
 

@@ -74,6 +74,10 @@ That a computing rank serves its peers, and that lanes survive faults, is for th
 Each run with lanes had a recovery of 5 to 16 ms, and so did a trial before them. We did not find its cause. Closing the collector's lanes [adds about 0.5 ms](small-messages-on-lanes.md#what-is-left), which explains only the median.
 The new code had fewer recoveries there, but its step was still 3.5% longer.
 
+A later look at the same case, on an idle machine, narrowed it down. The guess was the agent's tick, which had gone from 1 to 5 ms. That was wrong: before that change (b01dc834) 20 of 119 recoveries took
+over 4 ms, and after it 13 of 73. With `--lanes off`, none of 136 took over 1.8 ms. All 33 slow ones spent the time in the drain, and fenced nothing. In 30 of them the report names no stall of over 1.3 ms,
+so they wait for something that it does not time. The next step is to trace what a closing lane waits for in such a drain.
+
 The case with lanes is the flood with `--steps 15 --warmup 2 --late-every 1 --late-ms 150`, and the other is the driver's `overflow`. Each cell has the step in ms, the number of recoveries, their median and longest in ms,
 and `bytes_resent` over `bytes_delivered`.
 
