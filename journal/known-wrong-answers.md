@@ -36,5 +36,5 @@ The other known issues end in a failed job, a hang or a delay, and the limits of
 
 ## The length of the source
 
-The plain rules were to shorten `src/` by 1,500 lines. Their commits shortened it by 504, and that target is missed. `src/fortran` did lose 1,360 lines. But the launcher's rules and refusals took back
-most of what its guesses had freed, and the patch of `_exit` and the trap at a rank's exit stayed, since jobs under `srun` need them. With lanes, windows, restarts and GPU buffers, `src/` is now 13,500 lines longer than at `bd9037a`.
+The plain rules were to shorten `src/` by 1,500 lines. Their commits shortened it by 504, and that target is missed. `src/fortran` did lose 1,360 lines. But the other rules and refusals added
+more than the launcher's guesses had freed, and the patch of `_exit` and the trap at a rank's exit stayed, since jobs under `srun` need them. With lanes, windows, restarts and GPU buffers, `src/` is now 13,500 lines longer than at `bd9037a`.
