@@ -27,6 +27,10 @@ else()
   set_property(SOURCE rank/libfabric/fabric.cpp PROPERTY COMPILE_DEFINITIONS SLUICE_WITHOUT_LIBFABRIC)
 endif()
 sluice_layer(mpi sluice_rank)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  # GCC would clear each request with `rep stos`, which takes longer to start than memset to finish.
+  target_compile_options(sluice_mpi PRIVATE $<$<CXX_COMPILER_ID:GNU>:-mstringop-strategy=libcall>)
+endif()
 include(mpi/library.cmake)
 # The loader runs it before a sanitizer could start, and in programs that have none.
 add_library(sluice-redirect MODULE redirect/redirect.cpp redirect/static_tls.cpp)

@@ -105,7 +105,7 @@ void Engine::hand_over_tasks(bool is_wanted) {
 
 // Whether a round of progress could do nothing but read the inbox. In a job of one machine such
 // rounds would be a third of a small message's cost.
-inline bool Engine::is_at_rest() const {
+[[gnu::always_inline]] inline bool Engine::is_at_rest() const {
   return has_one_machine_ && !board_.needs_attention.load() && !tasks_.has_woken() &&
          endpoint_.is_at_rest() && !endpoint_.bulletins().has_waiter();
 }
@@ -214,7 +214,7 @@ void Engine::leave_call() {
   release_mutex();
 }
 
-inline void Engine::release_mutex() {
+[[gnu::always_inline]] inline void Engine::release_mutex() {
   publish_pace();
   // Releasing the mutex also orders this store before the load that follows.
   board_.is_in_call.store(mutex_.threads_in_calls() > 1, std::memory_order_relaxed);
@@ -275,11 +275,11 @@ void Engine::publish_pace() {
 }
 
 // Reads the inbox until has_enough(), and then sends what is due.
-inline bool Engine::progress(FunctionRef<bool()> has_enough) {
+[[gnu::always_inline]] inline bool Engine::progress(FunctionRef<bool()> has_enough) {
   return (inbox_.has_packet() || !is_at_rest()) && make_progress(has_enough);
 }
 
-bool Engine::make_progress(FunctionRef<bool()> has_enough) {
+[[gnu::noinline]] bool Engine::make_progress(FunctionRef<bool()> has_enough) {
   bool progressed = false;
   if (board_.needs_attention.load() && board_.needs_attention.exchange(false)) {
     const std::uint32_t recoveries = attachment_.segment().recoveries_of(attachment_.index());
@@ -369,6 +369,7 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
       board_.needs_attention.store(true);
       break;
     }
+    if (packets > 0) inbox_.read_ahead(packets);
     const std::optional<shm::PacketRing::Packet> packet = inbox_.front();
     if (!packet) [[unlikely]] {
       report_damage("its inbox");

@@ -68,6 +68,7 @@ class Engine {
   std::unique_lock<std::mutex> hold_back_failure() const { return std::unique_lock(failure_gate_); }
 
   void start(Task& task);
+  bool has_packet() const { return inbox_.has_packet(); }
 
   // See Runtime::Call for these three.
   bool wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing);

@@ -121,28 +121,26 @@ void Runtime::abort(int exit_code, const std::string& what) {
   parts_->engine.abort(exit_code, what);
 }
 
-Runtime::Call::Call(Runtime& runtime, const char* name) : runtime_(runtime) {
-  runtime.parts_->engine.enter_call();
-  runtime.parts_->engine.publisher().on_call(name);
+Runtime::Call::Call(Runtime& runtime, const char* name) : engine_(runtime.parts_->engine) {
+  engine_.enter_call();
+  engine_.publisher().on_call(name);
 }
 
-Runtime::Call::~Call() { runtime_.parts_->engine.leave_call(); }
+Runtime::Call::~Call() { engine_.leave_call(); }
 
-Endpoint& Runtime::Call::endpoint() { return runtime_.parts_->engine.endpoint(); }
-bool Runtime::Call::ok() const { return !runtime_.has_failed(); }
+Endpoint& Runtime::Call::endpoint() { return engine_.endpoint(); }
+bool Runtime::Call::ok() const { return !engine_.has_failed(); }
 bool Runtime::Call::wait(FunctionRef<bool()> done) {
   return wait(done, [] { return 1; });
 }
 bool Runtime::Call::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing) {
-  return runtime_.parts_->engine.wait(done, receives_missing);
+  return engine_.wait(done, receives_missing);
 }
-bool Runtime::Call::test(FunctionRef<bool()> done) { return runtime_.parts_->engine.test(done); }
-bool Runtime::Call::has_packet() const { return runtime_.parts_->attachment.inbox().has_packet(); }
-void Runtime::Call::catch_up(FunctionRef<bool()> has_enough) {
-  runtime_.parts_->engine.catch_up(has_enough);
-}
-void Runtime::Call::allow_batch() { runtime_.parts_->engine.allow_batch(); }
+bool Runtime::Call::test(FunctionRef<bool()> done) { return engine_.test(done); }
+bool Runtime::Call::has_packet() const { return engine_.has_packet(); }
+void Runtime::Call::catch_up(FunctionRef<bool()> has_enough) { engine_.catch_up(has_enough); }
+void Runtime::Call::allow_batch() { engine_.allow_batch(); }
 
-void Runtime::Call::start(Task& task) { runtime_.parts_->engine.start(task); }
+void Runtime::Call::start(Task& task) { engine_.start(task); }
 
 }  // namespace sluice

@@ -21,6 +21,8 @@
 
 namespace sluice {
 
+class Engine;
+
 class Runtime {
  public:
   // Joins the job named by the environment and waits until it has started or failed. Without a
@@ -93,7 +95,7 @@ class Runtime {
     void allow_batch();
 
    private:
-    Runtime& runtime_;
+    Engine& engine_;
   };
 
  private:

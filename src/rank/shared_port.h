@@ -20,6 +20,7 @@ class SharedPort final : public Port {
         rendezvous_(attachment),
         remote_(attachment) {}
 
+  void expect_packet(RankId destination, std::size_t payload_bytes) override;
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
   void commit(const PacketHeader& header) override;
   void fill(RankId destination, ConstBytes data, Bytes payload) override;
@@ -61,6 +62,7 @@ class SharedPort final : public Port {
   shm::PacketRing::Reservation reserved_;
   shm::PacketRing::TinyPayload tiny_payload_{};
   const void* last_cell_ = nullptr;
+  std::uint32_t last_ack_ = 0;
   bool is_closed_ = false;
   Time last_alert_{};
   std::size_t next_waiter_word_ = 0;

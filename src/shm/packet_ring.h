@@ -23,6 +23,7 @@
 #include <optional>
 
 #include "base/function_ref.h"
+#include "base/prefetch.h"
 #include "base/stray_stores.h"
 #include "base/wrapping.h"
 #include "protocol/common/packet.h"
@@ -102,6 +103,11 @@ class PacketRing {
     set_counters({.cells = kCounterOrigin, .bytes = 0});
   }
 
+  // For a writer that commits sooner than a cache line travels. Any earlier, and the reader's
+  // polling would take the line back.
+  void prefetch_next_cell() const {
+    prefetch_for_writing(&cells_[tail_.load(std::memory_order_relaxed).cells % kCells]);
+  }
   // Returns nothing if the packet would take the ring past `usable_bytes`, or its cells are all in
   // use. Past `filling_bytes`, or half of the cells, the packet counts as urgent.
   std::optional<Reservation> reserve(std::size_t payload_bytes, std::uint32_t filling_bytes,
@@ -229,27 +235,38 @@ class PacketRing {
     return cells_[head_.load(std::memory_order_relaxed).cells % kCells].header.kind;
   }
   // Call it only if has_packet(). It returns nothing if the packet has been damaged.
-  std::optional<Packet> front() {
+  [[gnu::always_inline]] std::optional<Packet> front() {
     const Position head = head_.load(std::memory_order_relaxed);
     Cell& cell = cells_[head.cells % kCells];
     const std::uint64_t seal = cell.seal.load(std::memory_order_relaxed);
     const std::size_t bytes = length_in(seal);
-    const PacketHeader header = cell.header;
     const std::uint32_t size = readers_size_.load();
-    if (size == 0) return std::nullopt;
     const Position end = after(head, bytes, size);
-    if (bytes > kMaxPayload || seal != seal_of(header, cell.tiny_payload, bytes, end))
-        [[unlikely]] {
-      if (bytes > kMaxPayload || seal != void_seal_of({end, bytes})) return std::nullopt;
-      return Packet{.end = end, .is_void = true};
+    std::optional<Packet> packet = Packet{};
+    packet->header = cell.header;
+    packet->end = end;
+    if (size == 0 || bytes > kMaxPayload) [[unlikely]] {
+      packet.reset();
+    } else if (seal != seal_of(packet->header, cell.tiny_payload, bytes, end)) [[unlikely]] {
+      packet = Packet{.end = end, .is_void = true};
+      if (seal != void_seal_of({end, bytes})) packet.reset();
+    } else {
+      // These lines then come from the writer's core while the header is being matched.
+      packet->payload = payload_of(cell, end, bytes, size);
+      for (std::size_t at = 0; at < std::min(bytes, kKiB); at += kCacheLine)
+        __builtin_prefetch(&packet->payload[at]);
     }
-    // These lines then come from the writer's core while the header is being matched.
-    const Bytes payload = payload_of(cell, end, bytes, size);
-    for (std::size_t at = 0; at < std::min(bytes, kKiB); at += kCacheLine)
-      __builtin_prefetch(&payload[at]);
-    return Packet{header, payload, end};
+    return packet;  // one object throughout, since copying it would stall on its own stores
   }
   void pop(const Packet& front) { head_.store(front.end, std::memory_order_release); }
+  // For a reader that has found `packets` in a row, so that more are likely. A cell that has not
+  // been written is still in its cache, and costs nothing.
+  void read_ahead(std::uint32_t packets) const {
+    constexpr std::uint32_t kAhead = 8;
+    const std::uint32_t head = head_.load(std::memory_order_relaxed).cells;
+    for (std::uint32_t ahead = packets == 1 ? 1 : kAhead; ahead <= kAhead; ++ahead)
+      __builtin_prefetch(&cells_[(head + ahead) % kCells]);
+  }
   // For a reader that leaves packets for later, and only if has_packet(). The next one then comes
   // from its writer's core while the program works on the last.
   void prefetch() {

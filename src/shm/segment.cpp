@@ -164,9 +164,8 @@ std::optional<PacketRing::Reservation> Segment::reserve(std::int32_t index,
   return room;
 }
 
-std::optional<PacketRing::Reservation> Segment::reserve_in_inbox(std::int32_t index,
-                                                                 std::int32_t writer,
-                                                                 std::size_t payload_bytes) const {
+[[gnu::flatten]] std::optional<PacketRing::Reservation> Segment::reserve_in_inbox(
+    std::int32_t index, std::int32_t writer, std::size_t payload_bytes) const {
   return reserve(index, writer, payload_bytes, [](PacketRing::Spot) {});
 }
 

@@ -8,6 +8,7 @@ namespace {
 enum class Use : std::uint8_t { kOnce, kPersistent };
 
 // describe() builds the work straight in the request, since copying it there showed in profiles.
+// It must not fail.
 template <class Describe>
 void create_request(const char* name, Communicator& communicator, Datatype& type, Use use,
                     MPI_Request* handle, const Describe& describe) {
@@ -20,8 +21,10 @@ void create_request(const char* name, Communicator& communicator, Datatype& type
   Request& request = Request::create(call, communicator);
   request.datatype = type;
   request.is_persistent = use == Use::kPersistent;
+  // Not emplace(), which would make a temporary.
+  std::construct_at(&request.work, std::in_place_type<std::invoke_result_t<Describe>>,
+                    InPlace{describe});
   try {
-    request.work.emplace<std::invoke_result_t<Describe>>(InPlace{describe});
     if (use == Use::kOnce) request.start(call);
   } catch (const std::exception&) {
     request.release(call);
@@ -47,12 +50,13 @@ int create_send(const char* function, const void* data, MPI_Count count, MPI_Dat
     Datatype& type = Datatype::of_message(datatype, count);
     required(handle, "request") = MPI_REQUEST_NULL;
     const Buffer whole = type.buffer(data, count);
-    if (destination == MPI_PROC_NULL && use == Use::kOnce) {
-      checked_tag(tag);
-      if (complete_with_null_peer(comm, false, *handle)) return;
-    }
-    create_request(name, communicator, type, use, handle,
-                   [&] { return Work{send_of(communicator, destination, tag, whole, mode)}; });
+    const RankId peer = peer_of(communicator, destination);
+    checked_tag(tag);
+    if (peer == MPI_PROC_NULL && use == Use::kOnce && complete_with_null_peer(comm, false, *handle))
+      return;
+    create_request(name, communicator, type, use, handle, [&] {
+      return Work{SendRequest{peer, communicator.context(), tag, whole, mode}};
+    });
   });
 }
 

@@ -22,6 +22,8 @@ class Port {
  public:
   virtual ~Port() = default;
 
+  // A hint that a packet for this rank will be reserved in a moment.
+  virtual void expect_packet(RankId /*destination*/, std::size_t /*payload_bytes*/) {}
   // Room for a packet's payload, which the caller fills and commits at once. Nothing if the path is
   // full or the job is stopped; the endpoint is then pumped again when that has changed.
   virtual std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) = 0;

@@ -105,13 +105,8 @@ class TaggedList : IntrusiveList<T, kHook> {
       std::size_t passed = 0;
       T* item = find([&](const T& each) { return fits(each) || ++passed > kLongestPlainSearch; });
       if (passed <= kLongestPlainSearch) return item;
-      index_ = std::make_unique<Index>();
     }
-    T* one = find_in_index(key, fits);
-    T* other = other_key == key ? nullptr : find_in_index(other_key, fits);
-    if (one && other) return is_earlier(*other, *one) ? other : one;
-    if (one || other) return one ? one : other;
-    return extend_index(fits);
+    return find_by_index(key, other_key, fits, is_earlier);
   }
 
  private:
@@ -119,6 +114,17 @@ class TaggedList : IntrusiveList<T, kHook> {
     std::multimap<TagKey, T*> items;  // those with equal keys stay in the list's order
     T* last = nullptr;
   };
+
+  template <class Predicate, class Order>
+  [[gnu::noinline]] T* find_by_index(TagKey key, TagKey other_key, Predicate fits,
+                                     Order is_earlier) {
+    if (!index_) index_ = std::make_unique<Index>();
+    T* one = find_in_index(key, fits);
+    T* other = other_key == key ? nullptr : find_in_index(other_key, fits);
+    if (one && other) return is_earlier(*other, *one) ? other : one;
+    if (one || other) return one ? one : other;
+    return extend_index(fits);
+  }
 
   template <class Predicate>
   T* find_in_index(TagKey key, Predicate fits) const {

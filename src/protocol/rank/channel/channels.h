@@ -82,13 +82,20 @@ class Channels {
   // Sends one packet, whose payload is written by fill(). False if the path has no room.
   template <class Fill>
   bool send(Channel& channel, PacketHeader header, std::size_t payload_bytes, Fill fill) {
-    const std::optional<Bytes> payload = port_.reserve(channel.peer, payload_bytes);
-    if (!payload) return false;
-    fill(*payload);
+    return address_and_send(channel, header, payload_bytes, fill);
+  }
+  // A processor stalls when it copies fields that it has only just stored one by one. So this
+  // completes the caller's own header, and does so well before the port reads it.
+  template <class Fill>
+  bool address_and_send(Channel& channel, PacketHeader& header, std::size_t payload_bytes,
+                        Fill fill) {
     header.source = self_;
     header.destination = channel.peer;
     header.ack = channel.in.acks.next_expected();
     if (channel.lane == Lane::kCollective) header.flags |= kCollectiveLane;
+    const std::optional<Bytes> payload = port_.reserve(channel.peer, payload_bytes);
+    if (!payload) return false;
+    fill(*payload);
     port_.commit(header);
     channel.in.acks.note_packet_sent(header.urgency);
     ++packets_sent_;

@@ -7,9 +7,10 @@ namespace {
 
 bool is_earlier(const PostedEntry& a, const PostedEntry& b) { return a.number < b.number; }
 
-const PostedEntry* earliest_receive_in(PostedQueue& posted, const Envelope& envelope) {
-  const auto fits = [&](const PostedEntry& entry) {
-    return entry.receive && entry.pattern.admits(envelope.context, envelope.tag);
+[[gnu::always_inline]] inline const PostedEntry* earliest_receive_in(PostedQueue& posted,
+                                                                     const Envelope& envelope) {
+  const auto fits = [context = envelope.context, tag = envelope.tag](const PostedEntry& entry) {
+    return entry.pattern.admits(context, tag) && entry.receive;
   };
   return posted.find({envelope.context, envelope.tag}, {envelope.context, kAnyTag}, fits,
                      is_earlier);

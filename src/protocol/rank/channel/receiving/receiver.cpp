@@ -229,8 +229,8 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
   }
 }
 
-void Receiver::accept(Channel& channel, const PacketHeader& header, ConstBytes payload,
-                      ReceiveRequest* receive) {
+[[gnu::always_inline]] inline void Receiver::accept(Channel& channel, const PacketHeader& header,
+                                                    ConstBytes payload, ReceiveRequest* receive) {
   const std::uint64_t sequence = channel.in.acks.accept(header.sequence);
   const Envelope envelope = header.envelope();
   const bool has_data = !header.has(kRendezvous);

@@ -35,8 +35,8 @@ bool KeptMessages::spare_copy_fits(const SendRequest& send) const {
     SLUICE_CHECK(head);
     data.read(0, {reinterpret_cast<std::byte*>(send.room_for_copy + 1), send.data.bytes});
   }
-  send.message.copy_number = ++copies_made_;
   auto* copy = new (head) OutgoingMessage(send.message);
+  copy->copy_number = send.message.copy_number = ++copies_made_;
   copy->hook = {};
   copy->request = nullptr;
   copy->copy = chain;

@@ -18,6 +18,7 @@ bool Sender::is_rendezvous(const SendRequest& send) const {
 }
 
 void Sender::prepare(const SendRequest& send) {
+  port_.expect_packet(send.destination, is_rendezvous(send) ? 0 : send.data.bytes);
   channels_.get(send.destination, lane_of(send.context));
   if (is_rendezvous(send) || send.data.bytes >= least_pushed_bytes_) kept_.reserve_id();
 }
@@ -63,14 +64,14 @@ void Sender::start(SendRequest& send) {
 }
 
 // Nearly every eager message finds its channel open with nothing else due, and needs no queueing.
-bool Sender::send_at_once(Channel& channel, SendRequest& send) {
+[[gnu::flatten]] bool Sender::send_at_once(Channel& channel, SendRequest& send) {
   SendQueue& queue = channel.out.queue;
   OutgoingMessage& message = send.message;
+  PacketHeader header{.kind = PacketKind::kMessage, .sequence = queue.next_sequence()};
   if (message.rendezvous || send.data.layout || channel.out.hold.is_held() ||
       Channels::OutputQueue::is_listed(channel) || queue.oldest_unsent() ||
       queue.has_unannounced() || kept_.has_waiting() || !kept_.copy_fits(send) ||
-      !send_message(channel, message,
-                    {.kind = PacketKind::kMessage, .sequence = queue.next_sequence()}, true)) {
+      !send_message(channel, message, header, true)) {
     return false;
   }
   queue.number(message);
@@ -158,12 +159,12 @@ bool Sender::keeps_program_waiting(const Outbound& out) const {
   return kept_.has_waiting() || (newest.copy == kNoSlot && !newest.rendezvous);
 }
 
-bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
+bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHeader& header,
                           bool with_data) {
   header.context = message.context;
   header.tag = message.tag;
-  header.stamp = message.stamp;
   header.amount = message.bytes;
+  header.stamp = message.stamp;
   header.id = message.id;
   if (is_for_window_server(message.context, message.tag)) header.urgency = Urgency::kUrgent;
   if (channel.out.hold.is_held() && keeps_program_waiting(channel.out)) header.flags |= kWantsAck;
@@ -174,8 +175,8 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
       header.flags |= kTrimmed;
       return channels_.send(channel, header);
     }
-    return channels_.send(channel, header, message.bytes,
-                          [&](Bytes payload) { fill(channel, message, 0, payload); });
+    return channels_.address_and_send(channel, header, message.bytes,
+                                      [&](Bytes payload) { fill(channel, message, 0, payload); });
   }
   header.flags |= kRendezvous;
   header.id = kept_.give_id(channel, message);

@@ -67,7 +67,7 @@ class Sender {
   bool stream_chunks(Channel& channel);
   bool break_off_chunks(Channel& channel, SendRequest& send);
   bool keeps_program_waiting(const Outbound& out) const;
-  bool send_message(Channel& channel, OutgoingMessage& message, PacketHeader header,
+  bool send_message(Channel& channel, OutgoingMessage& message, PacketHeader& header,
                     bool with_data);
   void fill(const Channel& channel, const OutgoingMessage& message, std::uint64_t offset,
             Bytes payload);

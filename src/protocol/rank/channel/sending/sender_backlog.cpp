@@ -84,7 +84,7 @@ bool Sender::serve_grant(Channel& channel) {
   if (hold.grant().rendezvous && !send_granted_envelope(channel)) return false;
   while (OutgoingMessage* message = queue.oldest_unsent()) {
     if (!hold.grant_admits(pool_slots(*message), message->tag)) break;
-    const PacketHeader header{
+    PacketHeader header{
         .kind = PacketKind::kMessage, .flags = kGranted, .sequence = queue.next_sequence()};
     if (!send_message(channel, *message, header, !message->rendezvous)) return false;
     hold.spend_slots(pool_slots(*message));
@@ -100,7 +100,7 @@ bool Sender::serve_grant(Channel& channel) {
 bool Sender::send_granted_envelope(Channel& channel) {
   Outbound& out = channel.out;
   if (OutgoingMessage* oldest = out.queue.oldest_unsent()) {
-    const PacketHeader header{
+    PacketHeader header{
         .kind = PacketKind::kMessage, .flags = kGranted, .sequence = out.queue.next_sequence()};
     if (!send_message(channel, *oldest, header, false)) return false;
     SLUICE_MARK("grant: of an envelope, since the message is larger than the pool");
@@ -117,7 +117,7 @@ bool Sender::serve_query(Channel& channel) {
   OutgoingMessage* earliest = out.queue.earliest_unsent(out.hold.query().pattern);
   if (earliest) {
     kept_.give_id(channel, *earliest);
-    const PacketHeader offer{.kind = PacketKind::kOffer, .urgency = Urgency::kUrgent};
+    PacketHeader offer{.kind = PacketKind::kOffer, .urgency = Urgency::kUrgent};
     const bool with_data = out.hold.query().with_data && !earliest->rendezvous;
     if (!send_message(channel, *earliest, offer, with_data)) return false;
   } else if (!channels_.send(channel, no_match(out.queue, out.hold.query().pattern))) {

@@ -39,9 +39,9 @@ void Sender::announce_pushes(RankId peer) {
 bool Sender::send_announcements(Channel& channel) {
   SendQueue& queue = channel.out.queue;
   while (OutgoingMessage* message = queue.next_to_announce()) {
-    const PacketHeader header{.kind = PacketKind::kMessage,
-                              .urgency = message->request ? Urgency::kUrgent : Urgency::kNormal,
-                              .sequence = on_wire(message->transmission.sequence)};
+    PacketHeader header{.kind = PacketKind::kMessage,
+                        .urgency = message->request ? Urgency::kUrgent : Urgency::kNormal,
+                        .sequence = on_wire(message->transmission.sequence)};
     if (!send_message(channel, *message, header, false)) return false;
     queue.on_announced();
   }
