@@ -108,15 +108,6 @@ class PacketRing {
   void prefetch_next_cell() const {
     prefetch_for_writing(&cells_[tail_.load(std::memory_order_relaxed).cells % kCells]);
   }
-  // For an only writer, whose next payload is likely to be as long. Nobody polls those lines.
-  static void prefetch_next_payload(const Reservation& room) {
-    const std::size_t bytes = room.payload.size();
-    const std::uint32_t size = room.ring->writers_size_.load();
-    if (is_tiny(bytes) || size == 0) return;
-    const Bytes next = room.ring->payload_of(*room.cell, after(room.end, bytes, size), bytes, size);
-    for (std::size_t at = 0; at < std::min(bytes, 2 * kKiB); at += kCacheLine)
-      prefetch_for_writing(&next[at]);
-  }
   // Returns nothing if the packet would take the ring past `usable_bytes`, or its cells are all in
   // use. Past `filling_bytes`, or half of the cells, the packet counts as urgent.
   std::optional<Reservation> reserve(std::size_t payload_bytes, std::uint32_t filling_bytes,
