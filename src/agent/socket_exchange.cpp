@@ -163,4 +163,8 @@ SocketQueue SocketExchange::socket_queue(ConnectionId id) {
           .is_being_written = is_being_written};
 }
 
+void SocketExchange::ask_to_read(RankId rank) {
+  segment_.board(rank - segment_.first_rank()).demand_attention();
+}
+
 }  // namespace sluice

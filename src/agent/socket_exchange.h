@@ -34,6 +34,7 @@ class SocketExchange final : public RankSockets {
   bool hand_over(RankId rank, const RankConnection& connection) override;
   void report_failed_dial(RankId rank, RankId peer) override;
   SocketQueue socket_queue(ConnectionId id) override;
+  void ask_to_read(RankId rank) override;
 
  private:
   struct Line {

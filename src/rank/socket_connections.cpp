@@ -7,10 +7,10 @@
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
-#include <sys/timerfd.h>
 
 #include "base/check.h"
 #include "os/local_socket.h"
+#include "os/timer.h"
 
 namespace sluice {
 namespace {
@@ -18,6 +18,11 @@ namespace {
 constexpr ConnectionId kTheLine = 0;
 constexpr ConnectionId kTheTimer = ~ConnectionId{0};
 constexpr std::size_t kMostPieces = 4;
+// How long the program may stay away before the watcher takes over. If nobody waits for this rank,
+// what arrives is better left in the sockets. See journal/real-programs.md.
+constexpr Duration kAbsenceWhenAwaited = std::chrono::milliseconds(2);
+constexpr Duration kAbsenceOtherwise = std::chrono::milliseconds(32);
+constexpr Duration kLivelyFor = std::chrono::milliseconds(64);
 
 std::atomic<SocketConnections*> connections_of_this_process = nullptr;
 
@@ -63,12 +68,10 @@ void SocketConnections::start() {
       os::FileDescriptor(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")));
   epoll_event input{.events = EPOLLIN | EPOLLET, .data = {.u64 = kTheLine}};
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, line_.get(), &input), "epoll_ctl");
-  timer_ = os::KeptDescriptor(os::FileDescriptor(
-      os::checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")));
+  timer_ = os::KeptDescriptor(os::open_timer());
   input.data.u64 = kTheTimer;
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, timer_.get(), &input), "epoll_ctl");
-  watcher_ =
-      std::make_unique<SocketWatcher>(attachment_, epoll_, [this] { return needs_watcher(); });
+  watcher_ = std::make_unique<SocketWatcher>(attachment_, epoll_);
   connections_of_this_process.store(this);
   pthread_atfork(nullptr, nullptr, close_in_child);
 }
@@ -87,7 +90,7 @@ void SocketConnections::close_in_child() {
 
 // The agent sees the line close, and lets go of the sockets too, which resets them.
 void SocketConnections::abandon() {
-  is_usable_ = line_is_readable_ = false;
+  is_usable_ = is_lively_ = line_is_readable_ = false;
   is_stirred_ = true;
   outlook_ = {};
   attachment_.board().needs_attention.store(true);  // so that the loss is noticed
@@ -111,21 +114,39 @@ bool SocketConnections::dial(RankId peer) {
   return listen() && ask({shm::LineRequest::Kind::kDial, peer});
 }
 
-bool SocketConnections::needs_watcher() {
-  constexpr int kTicksUntilIdle = 4;
-  ticks_without_events_ =
-      had_events_.exchange(false) ? 0 : std::min(ticks_without_events_ + 1, kTicksUntilIdle);
-  return !was_polled_.exchange(false) || ticks_without_events_ == kTicksUntilIdle;
+void SocketConnections::arrange_watch() {
+  constexpr Duration kTimeForNextCall = std::chrono::microseconds(500);
+  const Time now = os::now();
+  if (outlook_.can_go_on) wake_by(now + kTimeForNextCall);
+  if (!is_lively_) return;
+  if (job_is_stopped()) return watcher_->switch_on();  // the drain waits for acknowledgements
+  // The program is back, and will soon poll. But calls that never do must not keep the watcher off.
+  if (watcher_->is_on() && std::exchange(has_polled_, false))
+    put_off_watcher(kAbsenceOtherwise, now);
+  const bool is_awaited = outlook_.is_waiting || outlook_.can_go_on || outlook_.senders_wait;
+  if (is_awaited && watcher_is_off_until_ > now + kAbsenceWhenAwaited)
+    put_off_watcher(kAbsenceWhenAwaited, now);
+}
+
+// By between half of `delay` and all of it, so that few calls have to set the timer.
+void SocketConnections::put_off_watcher(Duration delay, Time now) {
+  const Duration left = watcher_is_off_until_ - now;
+  if (left >= delay / 2 && left <= delay && !watcher_->is_on()) return;
+  watcher_is_off_until_ = now + delay;
+  watcher_->switch_off_for(delay);
 }
 
 void SocketConnections::take_events() {
-  was_polled_.store(true, std::memory_order_relaxed);
   std::array<epoll_event, 2 * kMostConnectionsEachWay + 2> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
   if (count < 0 && errno != EINTR) return abandon();
+  const Time now = os::now();
+  if (count > 0) last_event_ = now;
+  has_polled_ = true;
+  is_lively_ = now - last_event_ < kLivelyFor;
+  is_lively_ ? put_off_watcher(kAbsenceOtherwise, now) : watcher_->switch_on();
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     is_stirred_ = true;
-    had_events_.store(true, std::memory_order_relaxed);
     line_is_readable_ |= event.data.u64 == kTheLine;
     if (event.data.u64 == kTheTimer) timer_is_set_for_ = kNever;
     for (Socket& socket : sockets_) {
@@ -258,10 +279,7 @@ void SocketConnections::expect(const Outlook& outlook) {
 void SocketConnections::wake_by(Time time) {
   if (time >= timer_is_set_for_) return;
   timer_is_set_for_ = time;
-  const std::chrono::nanoseconds wait = std::max(time - os::now(), Duration{1});
-  constexpr std::chrono::seconds kSecond(1);
-  const itimerspec once{.it_value = {wait / kSecond, (wait % kSecond).count()}};
-  if (timerfd_settime(timer_.get(), 0, &once, nullptr) < 0) abandon();
+  if (!os::set_timer(timer_.get(), std::max(time - os::now(), Duration{1}))) abandon();
 }
 
 void SocketConnections::close(ConnectionId id) {
@@ -278,7 +296,6 @@ SocketConnections::Waiter::Waiter(SocketConnections& connections)
 
 bool SocketConnections::Waiter::has_news() const {
   if (!connections_ || (!awaits_them_ && connections_->watcher_->is_on())) return false;
-  connections_->was_polled_.store(true, std::memory_order_relaxed);
   pollfd events{.fd = connections_->epoll_.get(), .events = POLLIN};
   return poll(&events, 1, 0) > 0;
 }

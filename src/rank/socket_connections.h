@@ -4,7 +4,7 @@
 //
 // Somebody must notice when a socket becomes ready. The first time, a SocketWatcher does. It then
 // stays off, and the program's calls poll the sockets, for as long as those calls and the traffic
-// keep coming. So data that arrives between two calls of an exchange wakes no thread.
+// keep coming. So data that arrives during a short timestep wakes no thread.
 //
 // Nothing is opened, and no thread is started, before the first listen() or dial(). The sockets are
 // in the program's descriptor table. If the program closes them, the connections are lost, and this
@@ -52,8 +52,7 @@ class SocketConnections final : public RankConnections {
   // The caller is about to return to the program. If a transfer can go on at once, the progress
   // thread takes it over, unless another call comes soon.
   void leave_watch() {
-    constexpr Duration kTimeForNextCall = std::chrono::microseconds(500);
-    if (outlook_.can_go_on) wake_by(os::now() + kTimeForNextCall);
+    if (is_lively_ || outlook_.can_go_on) arrange_watch();
   }
   // For the progress thread, at the end of its turn.
   void leave_watch_while_program_computes() {
@@ -90,8 +89,11 @@ class SocketConnections final : public RankConnections {
   };
 
   void start();
-  bool needs_polling() const { return is_usable_ && (outlook_.is_waiting || !watcher_->is_on()); }
-  bool needs_watcher();
+  bool needs_polling() const {
+    return is_usable_ && (is_lively_ || outlook_.is_waiting || !watcher_->is_on());
+  }
+  void arrange_watch();
+  void put_off_watcher(Duration delay, Time now);
   void wake_by(Time time);
   void take_events();
   static void on_emptied(Socket& socket);
@@ -111,10 +113,10 @@ class SocketConnections final : public RankConnections {
   Time timer_is_set_for_ = kNever;
   os::KeptDescriptor epoll_;  // edge-triggered, over the line, the timer and the sockets
   std::array<Socket, 2 * kMostConnectionsEachWay> sockets_;
-  // Hints for needs_watcher(), which runs on the watcher's thread and clears them.
-  std::atomic<bool> was_polled_ = false;
-  std::atomic<bool> had_events_ = false;
-  int ticks_without_events_ = 0;
+  Time last_event_{};
+  bool is_lively_ = false;   // that was lately, so the program's calls poll
+  bool has_polled_ = false;  // since a call that did not poll last put the watcher off
+  Time watcher_is_off_until_{};
   std::unique_ptr<SocketWatcher> watcher_;
   Outlook outlook_;
   bool skips_a_look_ = false;

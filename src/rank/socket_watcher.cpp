@@ -1,23 +1,21 @@
 #include "rank/socket_watcher.h"
 
 #include <sys/epoll.h>
-#include <sys/eventfd.h>
 
+#include "os/timer.h"
 #include "rank/library_thread.h"
 
 namespace sluice {
 
-SocketWatcher::SocketWatcher(const Attachment& attachment, const os::KeptDescriptor& sockets,
-                             std::function<bool()> is_needed)
+SocketWatcher::SocketWatcher(const Attachment& attachment, const os::KeptDescriptor& sockets)
     : board_(attachment.board()),
       sockets_(sockets),
-      is_needed_(std::move(is_needed)),
-      asks_if_needed_(is_needed_ != nullptr),
       epoll_(os::FileDescriptor(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"))),
-      quit_(os::FileDescriptor(os::checked(eventfd(0, EFD_CLOEXEC), "eventfd"))) {
+      timer_(os::open_timer()) {
   epoll_event never{};
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, sockets_.get(), &never), "epoll_ctl");
-  os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, quit_.get(), &never), "epoll_ctl");
+  epoll_event expiry{.events = EPOLLIN | EPOLLET, .data = {.fd = timer_.get()}};
+  os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, timer_.get(), &expiry), "epoll_ctl");
   const BlockedSignals blocked({});
   thread_.emplace(
       as_library_thread("sluice-sockets", cpus_for_moving_data(attachment.facts()), [this] {
@@ -28,32 +26,31 @@ SocketWatcher::SocketWatcher(const Attachment& attachment, const os::KeptDescrip
 
 SocketWatcher::~SocketWatcher() {
   must_quit_.store(true);
-  // It is always writable. A write might hit a file that the program has put in its place.
-  epoll_event output{.events = EPOLLOUT};
-  epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, quit_.get(), &output);
+  os::set_timer(timer_.get_if_intact(), Duration{1});
   thread_.reset();
+}
+
+void SocketWatcher::switch_off_for(Duration delay) {
+  if (is_on()) set(false);
+  os::set_timer(timer_.get(), delay);
 }
 
 void SocketWatcher::set(bool on) {
   const std::lock_guard lock(mutex_);
   is_on_.store(on);
-  epoll_event wanted{.events = on ? EPOLLIN | EPOLLONESHOT : 0};
+  epoll_event wanted{.events = on ? EPOLLIN | EPOLLONESHOT : 0, .data = {.fd = sockets_.get()}};
   epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, sockets_.get(), &wanted);
 }
 
 void SocketWatcher::run() {
-  constexpr int kTickMilliseconds = 1000;  // in case the program has closed `quit_`
-  int asks_after_ms = 1;
+  constexpr int kTickMilliseconds = 1000;  // in case the program has closed `timer_`
   for (bool is_closed = false; !is_closed && !must_quit_.load();) {
     epoll_event event{};
-    const auto asks = [&] { return asks_if_needed_.load() && !is_on(); };
-    const int events =
-        epoll_wait(epoll_.get(), &event, 1, asks() ? asks_after_ms : kTickMilliseconds);
-    if (events == 0 && asks() && is_needed_()) set(true);
-    // Each question takes the core from the program, and its neighbours wait for that too.
-    constexpr int kLongestBetweenQuestionsMs = 4;
-    asks_after_ms =
-        events == 0 && asks() ? std::min(asks_after_ms + 1, kLongestBetweenQuestionsMs) : 1;
+    const int events = epoll_wait(epoll_.get(), &event, 1, kTickMilliseconds);
+    if (events > 0 && event.data.fd == timer_.get()) {
+      set(true);
+      continue;
+    }
     // The rank is woken for this too, so that it gives up even a path that is idle.
     is_closed = events < 0 && errno != EINTR;
     if ((events <= 0 && !is_closed) || must_quit_.load()) continue;
@@ -67,7 +64,7 @@ void SocketWatcher::run() {
 
 void SocketWatcher::close_in_child() const {
   close(epoll_.get_if_intact());
-  close(quit_.get_if_intact());
+  close(timer_.get_if_intact());
 }
 
 }  // namespace sluice

@@ -5,7 +5,6 @@
 // the sockets, and rings the same doorbell as everyone else.
 #pragma once
 
-#include <functional>
 #include <mutex>
 #include <optional>
 
@@ -18,24 +17,20 @@ namespace sluice {
 class SocketWatcher {
  public:
   // `sockets` is an epoll descriptor, and outlives this. Throws std::system_error.
-  // While it is off, the watcher's thread calls `is_needed`, if given, every 1 to 4 ms, and
-  // switches itself on if that returns true.
-  SocketWatcher(const Attachment& attachment, const os::KeptDescriptor& sockets,
-                std::function<bool()> is_needed = {});
+  SocketWatcher(const Attachment& attachment, const os::KeptDescriptor& sockets);
   ~SocketWatcher();
 
   // Any thread may call these. It wakes the rank once, and is then off.
   void switch_on() {
     if (!is_on()) set(true);
   }
-  // It no longer switches itself on either.
-  void switch_off() {
-    asks_if_needed_.store(false);
-    if (is_on()) set(false);
-  }
+  // It switches itself on after `delay`, unless this is called again first. A tick that asked the
+  // rank whether it was still polling would take the core from it, and its neighbours would wait.
+  void switch_off_for(Duration delay);
+  void switch_off() { switch_off_for({}); }
   bool is_on() const { return is_on_.load(); }
   // False once the program has closed one of its descriptors. It then wakes nobody.
-  bool is_intact() const { return epoll_.is_intact() && quit_.is_intact(); }
+  bool is_intact() const { return epoll_.is_intact() && timer_.is_intact(); }
 
   bool is_running() const { return !has_ended_.load(); }
 
@@ -47,10 +42,8 @@ class SocketWatcher {
 
   shm::RankBoard& board_;
   const os::KeptDescriptor& sockets_;
-  const std::function<bool()> is_needed_;
-  std::atomic<bool> asks_if_needed_;
   os::KeptDescriptor epoll_;
-  os::KeptDescriptor quit_;
+  os::KeptDescriptor timer_;
   std::mutex mutex_;  // keeps is_on_ in step with the kernel
   std::atomic<bool> is_on_ = false;
   std::atomic<bool> must_quit_ = false;

@@ -37,6 +37,9 @@ class Connections(JobTest):
         self.assertEqual(through_agents + direct, CONNECTING + 60 * MIB)
         self.assertLessEqual(through_agents, CONNECTING)
 
+    def test_halos_that_nobody_waits_for_wake_no_thread(self):
+        self.assert_all_direct("undisturbed")
+
     def test_connections_are_bounded_and_follow_the_traffic(self):
         """Each rank hears 1 MiB from 14 peers, of which 12 fit, and later 1 + 16 MiB from
         another. The program counts all its sockets, so there must be no lanes among them."""

@@ -34,8 +34,9 @@ class RankConnections {
  public:
   // What the user of the connections expects next. It decides how the rank's threads wait.
   struct Outlook {
-    bool can_go_on = false;   // it stopped only to let other work have a turn
-    bool is_waiting = false;  // the program is likely to be waiting for one of the connections
+    bool can_go_on = false;     // it stopped only to let other work have a turn
+    bool is_waiting = false;    // the program is likely to be waiting for one of the connections
+    bool senders_wait = false;  // the last message from some peer needed an answer, as the next may
     bool next_send_needs_news = false;  // it may find no room, unless the sockets are read first
     Time wake_at = kNever;  // the rank is woken by then, as if a socket had become ready
   };

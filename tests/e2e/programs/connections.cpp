@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -118,6 +119,29 @@ void WhileComputing() {
     Raise(flag);
     if (Rank() == 1) stream.Check(bytes, status);
   }
+}
+
+long WakeUpsOfOtherThreads() {
+  rusage all{}, own{};
+  getrusage(RUSAGE_SELF, &all);
+  getrusage(RUSAGE_THREAD, &own);
+  return all.ru_nvcsw - own.ru_nvcsw;
+}
+
+// Rank 0's halo arrives while rank 1 is away, but nobody waits for it to be read. A busy machine
+// can spoil any step, so a few quiet ones will do.
+void UndisturbedSteps() {
+  constexpr int kHalo = 100'000;
+  ConnectTheRing();
+  Stream stream(1);
+  int quiet_steps = 0;
+  for (int step = 0; step < 200; ++step) {
+    const long before = WakeUpsOfOtherThreads();
+    if (Rank() == 1) Sleep(0.009);
+    PassRoundTheRing(stream, kHalo);
+    quiet_steps += WakeUpsOfOtherThreads() == before;
+  }
+  EXPECT(Rank() == 0 || quiet_steps >= 10);
 }
 
 // Everyone sends to everyone. Later only neighbours do, and must get connections although the
@@ -354,6 +378,7 @@ int main(int argc, char** argv) {
   const std::map<std::string, std::function<void()>> scenes{
       {"buffers", EveryKindOfBuffer},
       {"computing", WhileComputing},
+      {"undisturbed", UndisturbedSteps},
       {"many-peers", MorePeersThanConnections},
       {"close-first", [] { CloseDescriptors(false); }},
       {"close-midway", [] { CloseDescriptors(true); }},

@@ -54,6 +54,7 @@ class AgentSide final : public RankSockets {
   bool hand_over(RankId rank, const RankConnection& connection) override;
   void report_failed_dial(RankId rank, RankId peer) override;
   SocketQueue socket_queue(ConnectionId id) override;
+  void ask_to_read(RankId) override {}  // a ready socket always wakes a simulated rank
 
  private:
   World& world_;

@@ -42,6 +42,8 @@ class RankSockets {
   virtual void report_failed_dial(RankId rank, RankId peer) = 0;
   // Empty for a connection that has been reset.
   virtual SocketQueue socket_queue(ConnectionId id) = 0;
+  // A rank that computes may leave data in its sockets, and TCP is slow to acknowledge such data.
+  virtual void ask_to_read(RankId rank) = 0;
 };
 
 // The broker also makes the connections of lanes, which this takes over for good.

@@ -119,6 +119,7 @@ bool TcpReceiver::advance(Time now, RankConnections::Outlook& outlook) {
     outlook.can_go_on |= turn == Turn::kCanGoOn;
     outlook.is_waiting |=
         source.is_busy() || !source.writer.is_idle() || !source.out_of_turn.empty();
+    outlook.senders_wait |= source.last_sender_waited;
     ++next;
   }
   outlook.can_go_on |= std::exchange(has_rejected_, false);
@@ -250,6 +251,7 @@ void TcpReceiver::on_payload(Source& source, Time now) {
 void TcpReceiver::finish(ReceiveRequest& receive, bool sender_waits, Time now) {
   if (Source* source = source_of(receive.matched.source)) {
     source->receipts.add(receive.id, sender_waits, now);
+    source->last_sender_waited = sender_waits || receive.pattern.context == kWindowContext;
     // A window's server that waits for its send serves one batch less meanwhile, and its program
     // may never call. So its release must not wait, in case the receipt is lost.
     receive.sender_was_told = !sender_waits || !is_from_window_server(receive.matched);

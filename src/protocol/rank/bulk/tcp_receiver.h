@@ -73,6 +73,7 @@ class TcpReceiver {
     std::vector<PushedEnvelope> out_of_turn;
     bool invitation_is_due = false;
     bool has_delivered = false;
+    bool last_sender_waited = false;
     bool is_on_trial = false;  // then nothing is pulled from it
     ReceiveList unpulled;
     ReceiveList pulled;              // in the order in which their data will come

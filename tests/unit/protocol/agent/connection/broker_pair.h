@@ -30,6 +30,7 @@ struct BrokerEnd final : Wire, RankSockets {
   }
   void report_failed_dial(RankId, RankId) override { ++failed_dials; }
   SocketQueue socket_queue(ConnectionId) override { return every_backlog; }
+  void ask_to_read(RankId rank) override { asked_to_read.push_back(rank); }
 
   ConnectionId open_connection() {
     written[++last_id];
@@ -46,6 +47,7 @@ struct BrokerEnd final : Wire, RankSockets {
   std::map<ConnectionId, std::vector<std::byte>> written;  // for each connection that is open
   std::vector<RankConnection> handed_over;
   int failed_dials = 0;
+  std::vector<RankId> asked_to_read;
   SocketQueue every_backlog;
   ConnectionBroker broker;
 };

@@ -93,6 +93,13 @@ TEST_F(Draining, WaitsForBytesInFlightHoweverLongTheyTake) {
   EXPECT_EQ(b.broker.deadline(), kNever);
 }
 
+TEST_F(Draining, AsksOnlyTheReceivingRankToRead) {
+  a.broker.begin_drain(now);
+  b.broker.begin_drain(now);
+  EXPECT_EQ(a.asked_to_read.size(), 1U);
+  EXPECT_TRUE(b.asked_to_read.empty());
+}
+
 TEST_F(Draining, WaitsForUnsentBytesOnlyWhileTheyMove) {
   b.every_backlog = {.bytes_unsent = 10};
   b.broker.begin_drain(now);
