@@ -17,4 +17,11 @@ constexpr Stamp stamped(Stamp stamp, std::uint64_t number) {
   return static_cast<Stamp>((stamp * kFactor + number % kPrime) % kPrime);
 }
 
+// For fingerprints of 64 bits, where a stamp's chance of error is too high.
+constexpr std::uint64_t scrambled(std::uint64_t number) {
+  std::uint64_t bits = number + 1;
+  for (int round = 0; round < 3; ++round) bits = (bits ^ bits >> 31) * 0x9e3779b97f4a7c15;
+  return bits ^ bits >> 31;
+}
+
 }  // namespace sluice::collective

@@ -21,13 +21,9 @@ Team::Team(const JobShape& shape, int size, std::function<RankId(int)> job_rank,
   }
   site_starts_.push_back(size);
   own_site_ = site_of(self);
-}
-
-bool Team::has_equal_sites() const {
-  for (int index = 1; index < sites(); ++index) {
-    if (site(index).size() != site(0).size()) return false;
+  for (int index = 0; index < sites(); ++index) {
+    widest_site_ = std::max(widest_site_, site(index).size());
   }
-  return true;
 }
 
 void Team::divide(const JobShape& shape, int boundary) {

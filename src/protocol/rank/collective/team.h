@@ -24,6 +24,8 @@ struct RankRange {
 
 // Which operation of a team this is. All members agree on it.
 struct Serial {
+  static constexpr Tag kSecondTag = 1 << 30;  // added to the first
+
   Tag tag = 0;               // of its messages
   std::uint32_t number = 0;  // it counts the operations of the team, or of its series, and wraps
   Stamp history = 0;         // of the calls that led to it, which a member's mistake can alter
@@ -49,7 +51,8 @@ class Team {
   int sites() const { return static_cast<int>(site_starts_.size()) - 1; }
   RankRange site(int index) const { return {site_starts_[index], site_starts_[index + 1]}; }
   int site_of(int rank) const;
-  bool has_equal_sites() const;
+  int widest_site() const { return widest_site_; }
+  bool has_equal_sites() const { return size() / sites() == widest_site_; }
   int own_site() const { return own_site_; }
 
   // Makes this the team of an intercommunicator, whose two sides are the ranks below `boundary` and
@@ -90,7 +93,7 @@ class Team {
   void set_history(Stamp history) { history_ = history; }
 
  private:
-  static constexpr std::uint32_t kTagsOfEachKind = 1U << 30;
+  static constexpr std::uint32_t kTagsOfEachKind = Serial::kSecondTag / 2;
 
   RankRange side_range(bool lower) const {
     return lower ? RankRange{0, boundary_} : RankRange{boundary_, size()};
@@ -102,6 +105,7 @@ class Team {
   Tuning tuning_;
   std::vector<int> site_starts_;  // and the team's size
   int own_site_;
+  int widest_site_ = 0;
   int boundary_ = 0;
   std::unique_ptr<const Team> side_;
   std::uint32_t operations_ = kCounterOrigin;

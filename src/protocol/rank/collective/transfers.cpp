@@ -24,13 +24,14 @@ void Transfers::send(int peer, const View& data, Stamp stamp, SendMode mode) {
   auto& send = std::get<SendRequest>(slot.request);
   send.destination = operation_.team().job_rank(peer);
   send.context = operation_.team().context();
-  send.tag = operation_.tag();
+  send.tag = tag_;
   send.stamp = stamp;
   send.data = slot.data.buffer();
   const Team& team = operation_.team();
   const bool waits = waits_for_receivers_ && data.bytes() >= team.tuning().uncopied_bytes &&
                      team.site(team.own_site()).contains(peer);
   send.mode = waits ? SendMode::kSynchronous : mode;
+  if (knob('s') && data.bytes() >= kb('s', 0)) send.mode = SendMode::kSynchronous;
   send.listener = operation_.listener_;
   start(send);
 }
@@ -40,10 +41,23 @@ void Transfers::receive(int peer, const View& buffer, bool may_be_short) {
   slot.may_be_short = may_be_short;
   auto& receive = std::get<ReceiveRequest>(slot.request);
   receive.pattern = {operation_.team().job_rank(peer), operation_.team().context(),
-                     operation_.tag()};
+                     tag_};
   receive.buffer = slot.data.buffer();
   receive.listener = operation_.listener_;
   start(receive);
+}
+
+void Transfers::receive_any_length(int peer, const View& buffer) {
+  receive(peer, buffer, true);
+  slot((oldest_ + pending_ - 1) % capacity_)->may_be_long = true;
+}
+
+void Transfers::withdraw(int peer) {
+  const RankId source = operation_.team().job_rank(peer);
+  for (int age = 0; age < pending_; ++age) {
+    auto* receive = std::get_if<ReceiveRequest>(&slot((oldest_ + age) % capacity_)->request);
+    if (receive && receive->pattern.source == source) operation_.endpoint_.cancel(*receive);
+  }
 }
 
 bool Transfers::wait_is_over() {
@@ -73,7 +87,11 @@ bool Transfers::retire(const Slot& slot) {
   const auto* receive = std::get_if<ReceiveRequest>(&slot.request);
   if (!receive) return std::get<SendRequest>(slot.request).done;
   if (!receive->done) return false;
-  operation_.check_length(receive->matched.bytes, receive->buffer.bytes, slot.may_be_short);
+  if (receive->cancelled) return true;
+  last_received_bytes_ = receive->matched.bytes;
+  if (!slot.may_be_long) {
+    operation_.check_length(receive->matched.bytes, receive->buffer.bytes, slot.may_be_short);
+  }
   if (receive->matched.stamp != operation_.stamp_for(receive->matched.bytes)) {
     operation_.note(Mismatch::kOtherStamp);
   }

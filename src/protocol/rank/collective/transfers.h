@@ -7,7 +7,7 @@
 
 namespace sluice::collective {
 
-// All messages of an operation share a tag, so a rank must post its receives from a peer in the
+// The messages of an operation share a tag, so a rank must post its receives from a peer in the
 // order in which that peer sends. Await finish() before the end of the scope.
 class Transfers {
  public:
@@ -31,12 +31,18 @@ class Transfers {
   // For an exchange, in which no rank can run ahead anyway. Long messages within the site then wait
   // for their receives, which spares them a copy.
   void wait_for_receivers() { waits_for_receivers_ = operation_.tuning().ranks_spin; }
+  // For messages that need no order relative to the operation's others.
+  void use_second_tag() { tag_ += Serial::kSecondTag; }
 
   // There must be room for these.
   void send(int peer, const View& data);
   // For the program's own data, or an invitation to send, which no mismatch can have spoilt.
   void send_own(int peer, const View& data);
   void receive(int peer, const View& buffer, bool may_be_short = false);
+  // For a message that itself tells what its sender's lengths are.
+  void receive_any_length(int peer, const View& buffer);
+  // Ends the receive from a peer that is known to send nothing.
+  void withdraw(int peer);
 
   // Until all but the newest `pending` are done.
   Wait all_but(int pending) {
@@ -45,6 +51,8 @@ class Transfers {
   }
   Wait room_for(int more) { return all_but(capacity_ - more); }
   Wait finish() { return all_but(0); }
+  // Of the newest receive that has been waited for.
+  std::uint64_t last_received_bytes() const { return last_received_bytes_; }
 
   bool wait_is_over();
   int receives_missing() const;
@@ -58,6 +66,7 @@ class Transfers {
     ViewAsBuffer data;
     std::variant<SendRequest, ReceiveRequest> request;
     bool may_be_short = false;
+    bool may_be_long = false;
   };
 
   Slot* slot(int index) const { return reinterpret_cast<Slot*>(storage_.data()) + index; }
@@ -72,11 +81,13 @@ class Transfers {
   bool retire(const Slot& slot);
 
   Operation& operation_;
+  Tag tag_ = operation_.tag();
   int capacity_;
   Scratch storage_;
   int oldest_ = 0;
   int pending_ = 0;
   int tolerated_ = 0;
+  std::uint64_t last_received_bytes_ = 0;
   bool waits_for_receivers_ = false;
 };
 

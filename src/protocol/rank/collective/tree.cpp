@@ -8,6 +8,7 @@ struct Tier {
   int units;
   int own_unit;
   int radix;
+  int most_peers = kMostPeers;
 };
 
 int leader_of(RankRange ranks, int root) { return ranks.contains(root) ? root : ranks.first; }
@@ -18,10 +19,11 @@ template <class RanksOf>
 void climb(const Tier& tier, int self, int root, RanksOf ranks_of, int& parent, Branches& children,
            Branches* peers) {
   for (int width = 1; width < tier.units; width *= tier.radix) {
-    const int group = width * tier.radix;
+    const bool among_peers =
+        peers && tier.units <= (width == 1 ? tier.most_peers : width * kMostPeers);
+    const int group = among_peers ? tier.units : width * tier.radix;
     const int first = tier.own_unit / group * group;
     const int end = std::min(first + group, tier.units);
-    const bool among_peers = peers && group >= tier.units && tier.units <= width * kMostPeers;
     const int leader = leader_of(ranks_of(first, end), root);
     if (!among_peers && leader != self) {
       parent = leader;
@@ -29,9 +31,10 @@ void climb(const Tier& tier, int self, int root, RanksOf ranks_of, int& parent, 
     }
     for (int unit = first; unit < end; unit += width) {
       const RankRange ranks = ranks_of(unit, std::min(unit + width, end));
-      if (ranks.contains(self)) continue;
+      if (ranks.contains(self) && !among_peers) continue;
       (among_peers ? *peers : children).push_back({leader_of(ranks, root), ranks});
     }
+    if (among_peers) return;
   }
 }
 
@@ -61,9 +64,10 @@ void build(Tree& tree, const Team& team, int root, Branches* peers) {
     const auto ranks_of = [&](int first, int end) {
       return RankRange{team.site(first).first, team.site(end - 1).end};
     };
-    climb({team.sites(), team.own_site(), team.tuning().machine_radix}, team.self(), root, ranks_of,
+    climb({team.sites(), team.own_site(), knob('r') ? knob('r') : tuning.machine_radix, knob('d') || team.size() > kMostRanksOfASmallTeam ? 4 : tuning.doubling_ranks}, team.self(), root, ranks_of,
           tree.parent, tree.children, peers);
   }
+  for (const Branch& peer : tree.peers) tree.own_peer += peer.rank < team.self();
   tree.ranks = {team.self(), team.self() + 1};
   for (const Branch& child : tree.children) {
     tree.ranks.first = std::min(tree.ranks.first, child.ranks.first);
@@ -76,6 +80,20 @@ void build(Tree& tree, const Team& team, int root, Branches* peers) {
 Tree::Tree(const Team& team, int root) { build(*this, team, root, nullptr); }
 
 Tree::Tree(const Team& team) { build(*this, team, 0, &peers); }
+
+Swap Tree::swap(int round) const {
+  const Butterfly pattern = butterfly();
+  Swap swap;
+  pattern.for_each_source(own_peer, round, [&](int source) {
+    const RankRange block = pattern.block_of(source, round);
+    const RankRange heard{peers[block.first].ranks.first, peers[block.end - 1].ranks.end};
+    if (source != own_peer) swap.sources.push_back({peers[source].rank, heard});
+  });
+  pattern.for_each_target(own_peer, round, [&](int target) {
+    if (target != own_peer) swap.targets.push_back(peers[target]);
+  });
+  return swap;
+}
 
 Pipeline::Pipeline(const Team& team, int root, int fan_out) {
   if (team.tuning().ranks_spin) {

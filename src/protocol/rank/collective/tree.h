@@ -3,13 +3,15 @@
 
 #include <array>
 
-#include "protocol/rank/collective/team.h"
+#include "protocol/rank/collective/butterfly.h"
 
 namespace sluice::collective {
 
 inline constexpr int kNobody = -1;
 // Peers send w(w-1) messages where a root and its children would send 2(w-1).
 inline constexpr int kMostPeers = 4;
+// Some algorithms have work or messages that grow faster than the team does.
+inline constexpr int kMostRanksOfASmallTeam = 64;
 
 // A neighbour in a tree, and the ranks for which it speaks.
 struct Branch {
@@ -26,6 +28,7 @@ class Branches {
     items_[size_++] = branch;
   }
   int size() const { return size_; }
+  const Branch& operator[](int index) const { return items_[index]; }
   Branch* begin() { return items_.data(); }
   Branch* end() { return items_.data() + size_; }
   const Branch* begin() const { return items_.data(); }
@@ -36,17 +39,32 @@ class Branches {
   int size_ = 0;
 };
 
+// What a peer does in one round. A source speaks for all the ranks that it has heard from.
+struct Swap {
+  Branches sources;
+  Branches targets;
+};
+
 // Wide and shallow, for short messages. Every subtree is a range of consecutive ranks.
 struct Tree {
   Tree(const Team& team, int root);
   // For results that all ranks need. If the top level is narrow, it has no root: its ranks are
-  // peers that all tell one another, which saves the hop back down.
+  // peers that tell one another in rounds, which saves the hop back down.
   explicit Tree(const Team& team);
+
+  int rounds() const { return butterfly().rounds(); }
+  Swap swap(int round) const;
+  // The rank that has, after this round, what this one tells that peer.
+  int way_to(int peer, int round) const {
+    return peers[butterfly().stop_on_the_way(own_peer, peer, round)].rank;
+  }
+  Butterfly butterfly() const { return {peers.size(), knob('w') ? knob('w') : peers.size() <= kMostPeers ? kMostPeers : 3}; }
 
   int parent = kNobody;
   RankRange ranks;    // this rank's subtree
   Branches children;  // the smallest subtrees first
-  Branches peers;
+  Branches peers;     // in rank order, with this rank if it is one
+  int own_peer = 0;
 };
 
 // For long messages that flow through in pieces: a site feeds at most `fan_out` others, and with 0

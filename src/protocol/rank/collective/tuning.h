@@ -5,6 +5,15 @@
 
 namespace sluice::collective {
 
+// TRIAL
+inline int knob(char name) {
+  static const char* const knobs = getenv("X");
+  const char digit = knobs ? knobs[name - 'a'] : '0';
+  return digit <= '9' ? digit - '0' : digit - 'A' + 10;
+}
+inline std::size_t kb(char name, std::size_t usual) { return knob(name) ? kKiB << knob(name) : usual; }
+// END
+
 // Every member of a team must have the same. Only tests depart from the defaults, to reach every
 // algorithm with little data.
 struct Tuning {
@@ -39,6 +48,8 @@ struct Tuning {
   std::size_t bundled_alltoall_bytes = 256;
   // A message costs about as much as passing this much through one more rank.
   std::size_t message_cost_bytes = 4 * kKiB;
+  // In an alltoall, one rank forwards up to this much for its site.
+  std::size_t parcels_of_a_site_bytes = 64 * kKiB;
 
   // In an exchange within a site, a handshake costs less than keeping a copy of this much.
   std::size_t uncopied_bytes = 32 * kKiB;

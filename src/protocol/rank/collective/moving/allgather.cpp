@@ -15,16 +15,22 @@ Step gather_up(Operation& op, const Tree& tree, const Blocks& blocks) {
   }
   co_await transfers.finish();
   if (tree.parent != kNobody) transfers.send(tree.parent, blocks.range(tree.ranks));
-  for (const Branch& peer : tree.peers) {
-    transfers.send(peer.rank, blocks.range(tree.ranks));
-    transfers.receive(peer.rank, blocks.range(peer.ranks));
+  RankRange held = tree.ranks;
+  for (int round = 0; round < tree.rounds(); ++round) {
+    const Swap swap = tree.swap(round);
+    for (const Branch& target : swap.targets) transfers.send(target.rank, blocks.range(held));
+    for (const Branch& source : swap.sources) {
+      transfers.receive(source.rank, blocks.range(source.ranks));
+      held = {std::min(held.first, source.ranks.first), std::max(held.end, source.ranks.end)};
+    }
+    co_await transfers.finish();
   }
   co_await transfers.finish();
 }
 
 Step allgather_by_tree(Operation& op, const Blocks& blocks) {
   const View all = blocks.range({0, op.size()});
-  if (all.bytes() <= op.tuning().piece_bytes) {
+  if (knob('k') == 1 || all.bytes() <= op.tuning().piece_bytes) {
     const Tree tree(op.team());
     co_await gather_up(op, tree, blocks);
     co_await spread(op, all, tree.parent, tree.children);
@@ -134,6 +140,9 @@ Step allgather_by_messages(Operation& op, View input, const Blocks& output) {
   op.copy_own(input, output.block(op.self()));
   const std::uint64_t total_bytes = output.range({0, op.size()}).bytes();
   const Team& team = op.team();
+  if (knob('k') == 1) { co_await allgather_by_tree(op, output); co_return; }
+  if (knob('k') == 2) { co_await swap_in_stripes(op, output); co_return; }
+  if (knob('k') == 3) { co_await pass_round_in_stripes(op, output); co_return; }
   if (is_worth_a_ring(op, total_bytes) && team.sites() <= kMostPeers && team.has_equal_sites()) {
     co_await swap_in_stripes(op, output);
   } else if (is_worth_stripes(op, total_bytes)) {

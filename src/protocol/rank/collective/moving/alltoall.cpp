@@ -2,6 +2,7 @@
 #include "protocol/rank/collective/meeting/algorithms.h"
 #include "protocol/rank/collective/moving/alltoall_by_sites.h"
 #include "protocol/rank/collective/moving/empty_blocks.h"
+#include "protocol/rank/collective/moving/parcels.h"
 #include "protocol/rank/collective/moving/spread.h"
 #include "protocol/rank/collective/reducing/lengths.h"
 #include "protocol/rank/collective/run_ahead.h"
@@ -115,6 +116,10 @@ Step alltoall(Operation& op, const Blocks& input, const Blocks& output) {
     co_return;
   }
   op.decline_to_meet();
+  if (can_go_as_parcels(op, input, output)) {
+    co_await alltoall_as_parcels(op, input, output);
+    co_return;
+  }
   co_await limit_run_ahead(op);
   bool skips_empty = false;
   if (!output.is_uniform() && op.size() >= op.tuning().window) {

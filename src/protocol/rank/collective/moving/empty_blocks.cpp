@@ -1,6 +1,7 @@
 #include "protocol/rank/collective/moving/empty_blocks.h"
 
 #include "protocol/rank/collective/collectives.h"
+#include "protocol/rank/collective/stamp.h"
 
 namespace sluice::collective {
 namespace {
@@ -24,10 +25,7 @@ class Adding final : public Reduction {
 };
 
 Fingerprint fingerprint_of(int source, int destination) {
-  Fingerprint bits =
-      (static_cast<Fingerprint>(source) << 32 | static_cast<Fingerprint>(destination)) + 1;
-  for (int round = 0; round < 3; ++round) bits = (bits ^ bits >> 31) * 0x9e3779b97f4a7c15;
-  return bits ^ bits >> 31;
+  return scrambled(static_cast<Fingerprint>(source) << 32 | static_cast<Fingerprint>(destination));
 }
 
 }  // namespace

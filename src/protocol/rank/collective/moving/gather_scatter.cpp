@@ -120,7 +120,8 @@ Step hand_in_block(Operation& op, View input, int root) {
 
 Step deal_blocks(Operation& op, RankRange ranks, const Blocks& input, View own, bool may_be_short) {
   Transfers transfers(op, 2 * op.tuning().window);
-  for (int rank = ranks.first; rank < ranks.end; ++rank) {
+  for (int shift = 0; shift < ranks.size(); ++shift) {
+    const int rank = ranks.first + ((knob('o') ? 0 : op.self()) + shift) % ranks.size();
     if (rank == op.self()) continue;
     co_await transfers.room_for(1);
     transfers.send_own(rank, input.block(rank - ranks.first));

@@ -21,11 +21,13 @@ NothingToCombine nothing_to_combine;
 
 // Among a few sites the tree crosses the network once, and halving several times.
 bool is_short(const Operation& op, const View& input) {
+  if (knob('n')) return knob('n') == 1;
   return input.bytes() <= (op.team().sites() <= kMostPeers ? 3 : 1) * op.tuning().short_bytes;
 }
 
 // On the way to one root the tree moves no more than halving does, and spares comparing lengths.
 bool is_short_for_a_root(const Operation& op, const View& input) {
+  if (knob('l')) return true;
   const bool has_few_sites = op.team().sites() > 1 && op.team().sites() <= kMostPeers;
   return has_few_sites ? input.bytes() <= 8 * op.tuning().short_bytes : is_short(op, input);
 }
@@ -35,7 +37,7 @@ bool meets(const Operation& op, const Reduction& reduction) {
 }
 
 std::size_t full_segment(const Operation& op, const Reduction& reduction) {
-  return reduction.whole_elements(op.tuning().segment_bytes);
+  return reduction.whole_elements(kb('i', op.tuning().segment_bytes));
 }
 
 std::size_t segment_size(const Operation& op, const View& input, const Reduction& reduction) {
@@ -190,7 +192,7 @@ Step reduce_scatter(Operation& op, View input, View output, const Partition& sha
                     Reduction& reduction) {
   SLUICE_CHECK(input.bytes() == shares.offset(op.size()));
   SLUICE_CHECK(output.bytes() == shares.bytes(op.self()));
-  if (can_halve_into_shares(op, shares, reduction))
+  if (can_halve_into_shares(op, reduction))
     return halve_into_shares(op, input, output, shares, reduction);
   if (!meets(op, reduction) || input.bytes() > op.tuning().posted_reduction_bytes)
     return reduce_scatter_by_messages(op, input, output, shares, reduction);

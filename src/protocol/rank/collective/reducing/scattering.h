@@ -8,10 +8,8 @@
 
 namespace sluice::collective {
 
-// It needs a power of two of ranks. Every rank sends between machines, so there must be few. With
-// uneven shares, a message that is too long would not show that its sender has a longer vector.
-bool can_halve_into_shares(const Operation& op, const Partition& shares,
-                           const Reduction& reduction);
+// Every rank sends between machines, so there must be few.
+bool can_halve_into_shares(const Operation& op, const Reduction& reduction);
 Step halve_into_shares(Operation& op, View input, View output, const Partition& shares,
                        Reduction& reduction);
 

@@ -7,10 +7,10 @@
 namespace sluice::collective {
 namespace {
 
-// The partial results of a range of ranks, in memory with room for those of the range to come.
+// The partial results of a range of ranks.
 struct Partials {
   RankRange ranks;
-  std::byte* values;
+  View values;
   std::size_t value_bytes;
 };
 
@@ -18,61 +18,59 @@ std::size_t bytes_of(const Operation& op, RankRange ranks, std::size_t value_byt
   return count_partials(ranks, op.size()) * value_bytes;
 }
 
-View view_of(const Operation& op, const Partials& partials) {
-  return {partials.values, bytes_of(op, partials.ranks, partials.value_bytes)};
-}
-
-// Widens `own` by the partial results of the neighbours, which are sent ours if they are peers.
-Step merge_with(Operation& op, const Branches& neighbours, bool peers, Partials& own,
-                Reduction& reduction) {
-  Branches sources;
-  sources.push_back({op.self(), own.ranks});
-  for (const Branch& neighbour : neighbours) sources.push_back(neighbour);
-  std::ranges::sort(sources, {}, [](const Branch& source) { return source.ranks.first; });
+// Sends `own` to the targets, and widens it by the partial results of the sources. It is then in
+// `memory`.
+Step merge_with(Operation& op, const Branches& sources, const Branches& targets, Partials& own,
+                std::optional<Scratch>& memory, Reduction& reduction) {
+  Transfers transfers(op, sources.size() + targets.size());
+  for (const Branch& target : targets) transfers.send(target.rank, own.values);
+  Branches parts;
+  parts.push_back({op.self(), own.ranks});
+  for (const Branch& source : sources) parts.push_back(source);
+  std::ranges::sort(parts, {}, [](const Branch& part) { return part.ranks.first; });
   std::size_t total = 0;
-  for (const Branch& source : sources) total += bytes_of(op, source.ranks, own.value_bytes);
+  for (const Branch& part : parts) total += bytes_of(op, part.ranks, own.value_bytes);
 
   const Scratch arrivals(op.pool(), total);
-  Transfers transfers(op, 2 * neighbours.size());
-  if (peers) {
-    for (const Branch& peer : neighbours) transfers.send(peer.rank, view_of(op, own));
-  }
   std::byte* next = arrivals.data();
-  for (const Branch& source : sources) {
-    const View place(next, bytes_of(op, source.ranks, own.value_bytes));
+  for (const Branch& part : parts) {
+    const View place(next, bytes_of(op, part.ranks, own.value_bytes));
+    part.rank == op.self() ? own.values.read(next) : transfers.receive(part.rank, place);
     next += place.bytes();
-    if (source.rank == op.self()) {
-      place.write(own.values);
-      continue;
-    }
-    transfers.receive(source.rank, place);
   }
   co_await transfers.finish();
 
   PartialMerger merger(reduction, own.value_bytes, op.size());
   next = arrivals.data();
-  for (const Branch& source : sources) {
-    merger.add(source.ranks, next);
-    next += bytes_of(op, source.ranks, own.value_bytes);
+  for (const Branch& part : parts) {
+    merger.add(part.ranks, next);
+    next += bytes_of(op, part.ranks, own.value_bytes);
   }
-  merger.write_result(own.values);
-  own.ranks = {sources.begin()->ranks.first, (sources.end() - 1)->ranks.end};
+  own.ranks = {parts.begin()->ranks.first, (parts.end() - 1)->ranks.end};
+  const std::size_t bytes = bytes_of(op, own.ranks, own.value_bytes);
+  own.values = {memory.emplace(op.pool(), bytes).data(), bytes};
+  merger.write_result(own.values.data());
 }
 
 // Leaves the result in the output of each rank that has no parent. Subtrees follow the machines,
 // not the canonical order, so they pass up their partial results.
 Step reduce_up(Operation& op, const Tree& tree, View input, View output, Reduction& reduction) {
-  const Scratch values(op.pool(), bytes_of(op, tree.ranks, input.bytes()));
-  Partials own{{op.self(), op.self() + 1}, values.data(), input.bytes()};
-  input.read(own.values);
-  if (tree.children.size() > 0) co_await merge_with(op, tree.children, false, own, reduction);
-  if (tree.peers.size() > 0) co_await merge_with(op, tree.peers, true, own, reduction);
+  std::optional<Scratch> memory;
+  Partials own{{op.self(), op.self() + 1}, input, input.bytes()};
+  const Branches nobody;
+  if (tree.children.size() > 0) {
+    co_await merge_with(op, tree.children, nobody, own, memory, reduction);
+  }
+  for (int round = 0; round < tree.rounds(); ++round) {
+    const Swap swap = tree.swap(round);
+    co_await merge_with(op, swap.sources, swap.targets, own, memory, reduction);
+  }
   if (tree.parent == kNobody) {
-    output.write(own.values);
+    copy(own.values, output);
     co_return;
   }
   Transfers transfers(op, 1);
-  transfers.send(tree.parent, view_of(op, own));
+  transfers.send(tree.parent, own.values);
   co_await transfers.finish();
 }
 
@@ -82,8 +80,7 @@ Step allreduce_by_tree(Operation& op, View input, View output, Reduction& reduct
   co_await spread(op, output, tree.parent, tree.children);
 }
 
-// In each round the two halves of a block swap their values, and every rank combines them. If the
-// upper half is short of ranks, each of them serves several of the lower.
+// In each round the two halves of a block swap their values, and every rank combines them.
 Step allreduce_by_doubling(Operation& op, View input, View output, Reduction& reduction) {
   const std::size_t bytes = input.bytes();
   const Scratch scratch(op.pool(), 2 * bytes);
@@ -91,23 +88,19 @@ Step allreduce_by_doubling(Operation& op, View input, View output, Reduction& re
   std::byte* const other = own + bytes;
   input.read(own);
   Transfers transfers(op, op.size());
-  for (int half = 1; half < op.size(); half *= 2) {
-    const int lower = op.self() & -(2 * half);
-    const int upper = lower + half;
-    const int upper_ranks = std::min(half, op.size() - upper);
-    if (upper_ranks <= 0) continue;
-    const int index = op.self() & (half - 1);
-    const bool is_lower = op.self() < upper;
-    if (is_lower) {
-      if (index < upper_ranks) transfers.send(upper + index, {own, bytes});
-      transfers.receive(upper + index % upper_ranks, {other, bytes});
-    } else {
-      for (int peer = lower + index; peer < upper; peer += upper_ranks) {
-        transfers.send(peer, {own, bytes});
-      }
-      transfers.receive(lower + index, {other, bytes});
-    }
+  const Butterfly butterfly(op.size(), 2);
+  for (int round = 0; round < butterfly.rounds(); ++round) {
+    int partner = kNobody;
+    butterfly.for_each_target(op.self(), round, [&](int target) {
+      if (target != op.self()) transfers.send(target, {own, bytes});
+    });
+    butterfly.for_each_source(op.self(), round, [&](int source) {
+      if (source != op.self()) partner = source;
+    });
+    if (partner == kNobody) continue;
+    transfers.receive(partner, {other, bytes});
     co_await transfers.finish();
+    const bool is_lower = op.self() < partner;
     reduction.combine(is_lower ? own : other, is_lower ? other : own, own, bytes);
   }
   output.write(own);
@@ -117,7 +110,12 @@ Step allreduce_by_doubling(Operation& op, View input, View output, Reduction& re
 
 Step reduce_short(Operation& op, View input, View output, Reduction& reduction, int root) {
   const Tree tree(op.team(), root);
-  co_await reduce_up(op, tree, input, output, reduction);
+  const std::size_t piece = reduction.whole_elements(kb('m', 64 * kKiB + 1024));
+  const Pieces inputs(input, piece);
+  const Pieces outputs(output, piece);
+  for (std::uint64_t next = 0; next < inputs.count() && (next == 0 || op.is_sound()); ++next) {
+    co_await reduce_up(op, tree, inputs[next], op.self() == root ? outputs[next] : View(), reduction);
+  }
 }
 
 Step allreduce_short(Operation& op, View input, View output, Reduction& reduction) {

@@ -1,0 +1,17 @@
+// An alltoall whose short blocks travel as parcels, along the tree of a short allreduce.
+//
+// A write to the network costs as much as copying tens of KiB, and this way a rank that speaks for
+// its site makes a few, and the others none. An empty block makes no parcel. A long one goes
+// straight to its rank meanwhile, and its parcel only says so. Each rank thus learns the length of
+// every block for it, which its own counts cannot tell it.
+#pragma once
+
+#include "protocol/rank/collective/operation.h"
+
+namespace sluice::collective {
+
+// With uneven blocks, the answer does not depend on their lengths.
+bool can_go_as_parcels(const Operation& op, const Blocks& input, const Blocks& output);
+Step alltoall_as_parcels(Operation& op, const Blocks& input, const Blocks& output);
+
+}  // namespace sluice::collective
