@@ -9,6 +9,9 @@
 
 namespace sluice::collective {
 
+// Three blocks take two messages in one round, or the same in two.
+inline constexpr int kWidestLastRound = 3;
+
 class Butterfly {
  public:
   // Rounds join two blocks, but the last joins up to `widest`.

@@ -88,6 +88,7 @@ enum class Mismatch : std::uint8_t {
 class Operation {
  public:
   // The listener hears of each send and receive that completes. Nothing else makes it ready.
+  // A blocking operation has none, and is done before its rank makes the team's next.
   Operation(Team& team, Endpoint& endpoint, BlockPool& pool, CompletionListener* listener = nullptr)
       : Operation(team, team.next_operation(), endpoint, pool, listener) {
     if (team.seat()) join_line(*team.seat());
@@ -128,6 +129,7 @@ class Operation {
   int self() const { return team_->self(); }
   int size() const { return team_->size(); }
   std::uint32_t number() const { return serial_.number; }
+  bool is_blocking() const { return listener_ == nullptr; }
   BlockPool& pool() const { return pool_; }
   // Whether it may hold a Meeting. That must be the first thing that it does, and only once. The
   // team's later meetings wait until it has done so, or has declined.

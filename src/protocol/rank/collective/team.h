@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/wrapping.h"
@@ -24,8 +25,6 @@ struct RankRange {
 
 // Which operation of a team this is. All members agree on it.
 struct Serial {
-  static constexpr Tag kSecondTag = 1 << 30;  // added to the first
-
   Tag tag = 0;               // of its messages
   std::uint32_t number = 0;  // it counts the operations of the team, or of its series, and wraps
   Stamp history = 0;         // of the calls that led to it, which a member's mistake can alter
@@ -92,8 +91,15 @@ class Team {
   // For the operations and series from now on.
   void set_history(Stamp history) { history_ = history; }
 
+  // Whether an uneven alltoall shortly before this operation had mostly long blocks. Only blocking
+  // operations may use these, since only they end in the same order on all members.
+  bool was_dense_before(std::uint32_t number) const {
+    return last_dense_ && number - *last_dense_ < tuning_.run_ahead;
+  }
+  void note_dense(std::uint32_t number) const { last_dense_ = number; }
+
  private:
-  static constexpr std::uint32_t kTagsOfEachKind = Serial::kSecondTag / 2;
+  static constexpr std::uint32_t kTagsOfEachKind = 1U << 30;
 
   RankRange side_range(bool lower) const {
     return lower ? RankRange{0, boundary_} : RankRange{boundary_, size()};
@@ -112,6 +118,7 @@ class Team {
   SeatHold seat_;
   std::uint32_t series_ = 0;
   Stamp history_ = 0;
+  mutable std::optional<std::uint32_t> last_dense_;
 };
 
 }  // namespace sluice::collective

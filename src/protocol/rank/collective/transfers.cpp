@@ -24,14 +24,13 @@ void Transfers::send(int peer, const View& data, Stamp stamp, SendMode mode) {
   auto& send = std::get<SendRequest>(slot.request);
   send.destination = operation_.team().job_rank(peer);
   send.context = operation_.team().context();
-  send.tag = tag_;
+  send.tag = operation_.tag();
   send.stamp = stamp;
   send.data = slot.data.buffer();
   const Team& team = operation_.team();
   const bool waits = waits_for_receivers_ && data.bytes() >= team.tuning().uncopied_bytes &&
                      team.site(team.own_site()).contains(peer);
   send.mode = waits ? SendMode::kSynchronous : mode;
-  if (knob('s') && data.bytes() >= kb('s', 0)) send.mode = SendMode::kSynchronous;
   send.listener = operation_.listener_;
   start(send);
 }
@@ -41,7 +40,7 @@ void Transfers::receive(int peer, const View& buffer, bool may_be_short) {
   slot.may_be_short = may_be_short;
   auto& receive = std::get<ReceiveRequest>(slot.request);
   receive.pattern = {operation_.team().job_rank(peer), operation_.team().context(),
-                     tag_};
+                     operation_.tag()};
   receive.buffer = slot.data.buffer();
   receive.listener = operation_.listener_;
   start(receive);
@@ -50,14 +49,6 @@ void Transfers::receive(int peer, const View& buffer, bool may_be_short) {
 void Transfers::receive_any_length(int peer, const View& buffer) {
   receive(peer, buffer, true);
   slot((oldest_ + pending_ - 1) % capacity_)->may_be_long = true;
-}
-
-void Transfers::withdraw(int peer) {
-  const RankId source = operation_.team().job_rank(peer);
-  for (int age = 0; age < pending_; ++age) {
-    auto* receive = std::get_if<ReceiveRequest>(&slot((oldest_ + age) % capacity_)->request);
-    if (receive && receive->pattern.source == source) operation_.endpoint_.cancel(*receive);
-  }
 }
 
 bool Transfers::wait_is_over() {

@@ -7,7 +7,7 @@
 
 namespace sluice::collective {
 
-// The messages of an operation share a tag, so a rank must post its receives from a peer in the
+// All messages of an operation share a tag, so a rank must post its receives from a peer in the
 // order in which that peer sends. Await finish() before the end of the scope.
 class Transfers {
  public:
@@ -31,8 +31,6 @@ class Transfers {
   // For an exchange, in which no rank can run ahead anyway. Long messages within the site then wait
   // for their receives, which spares them a copy.
   void wait_for_receivers() { waits_for_receivers_ = operation_.tuning().ranks_spin; }
-  // For messages that need no order relative to the operation's others.
-  void use_second_tag() { tag_ += Serial::kSecondTag; }
 
   // There must be room for these.
   void send(int peer, const View& data);
@@ -41,8 +39,6 @@ class Transfers {
   void receive(int peer, const View& buffer, bool may_be_short = false);
   // For a message that itself tells what its sender's lengths are.
   void receive_any_length(int peer, const View& buffer);
-  // Ends the receive from a peer that is known to send nothing.
-  void withdraw(int peer);
 
   // Until all but the newest `pending` are done.
   Wait all_but(int pending) {
@@ -81,7 +77,6 @@ class Transfers {
   bool retire(const Slot& slot);
 
   Operation& operation_;
-  Tag tag_ = operation_.tag();
   int capacity_;
   Scratch storage_;
   int oldest_ = 0;

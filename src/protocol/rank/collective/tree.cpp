@@ -8,7 +8,7 @@ struct Tier {
   int units;
   int own_unit;
   int radix;
-  int most_peers = kMostPeers;
+  bool are_all_peers = false;
 };
 
 int leader_of(RankRange ranks, int root) { return ranks.contains(root) ? root : ranks.first; }
@@ -19,8 +19,7 @@ template <class RanksOf>
 void climb(const Tier& tier, int self, int root, RanksOf ranks_of, int& parent, Branches& children,
            Branches* peers) {
   for (int width = 1; width < tier.units; width *= tier.radix) {
-    const bool among_peers =
-        peers && tier.units <= (width == 1 ? tier.most_peers : width * kMostPeers);
+    const bool among_peers = peers && (tier.are_all_peers || tier.units <= width * kMostPeers);
     const int group = among_peers ? tier.units : width * tier.radix;
     const int first = tier.own_unit / group * group;
     const int end = std::min(first + group, tier.units);
@@ -56,16 +55,19 @@ void join_heap(const Tier& tier, const auto& rank_at, int& parent, Branches& chi
   for (int next = last; next > place * tier.radix; --next) children.push_back({rank_at(next), {}});
 }
 
-void build(Tree& tree, const Team& team, int root, Branches* peers) {
+void build(Tree& tree, const Team& team, int root, Tree::Width width, Branches* peers) {
+  const bool is_narrow = width == Tree::Width::kNarrow;
   const Tuning& tuning = team.tuning();
-  const int radix = tuning.ranks_spin ? tuning.spinning_radix : tuning.local_radix;
+  const int spinning_radix = is_narrow ? 2 : tuning.spinning_radix;
+  const int radix = tuning.ranks_spin ? spinning_radix : tuning.local_radix;
   join_site(team, root, radix, tree.parent, tree.children, team.sites() == 1 ? peers : nullptr);
   if (tree.parent == kNobody) {
     const auto ranks_of = [&](int first, int end) {
       return RankRange{team.site(first).first, team.site(end - 1).end};
     };
-    climb({team.sites(), team.own_site(), knob('r') ? knob('r') : tuning.machine_radix, knob('d') || team.size() > kMostRanksOfASmallTeam ? 4 : tuning.doubling_ranks}, team.self(), root, ranks_of,
-          tree.parent, tree.children, peers);
+    climb({team.sites(), team.own_site(), is_narrow ? 2 : tuning.machine_radix,
+           are_all_sites_peers(team)},
+          team.self(), root, ranks_of, tree.parent, tree.children, peers);
   }
   for (const Branch& peer : tree.peers) tree.own_peer += peer.rank < team.self();
   tree.ranks = {team.self(), team.self() + 1};
@@ -77,9 +79,14 @@ void build(Tree& tree, const Team& team, int root, Branches* peers) {
 
 }  // namespace
 
-Tree::Tree(const Team& team, int root) { build(*this, team, root, nullptr); }
+bool are_all_sites_peers(const Team& team) {
+  return team.sites() <= kMostPeers ||
+         (team.sites() <= team.tuning().doubling_ranks && team.size() <= kMostRanksOfASmallTeam);
+}
 
-Tree::Tree(const Team& team) { build(*this, team, 0, &peers); }
+Tree::Tree(const Team& team, int root, Width width) { build(*this, team, root, width, nullptr); }
+
+Tree::Tree(const Team& team) { build(*this, team, 0, Width::kWide, &peers); }
 
 Swap Tree::swap(int round) const {
   const Butterfly pattern = butterfly();

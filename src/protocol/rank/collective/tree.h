@@ -39,6 +39,14 @@ class Branches {
   int size_ = 0;
 };
 
+// Whether the first ranks of all sites are peers. In a larger team a rank's waiting neighbours
+// share its writes, and a tree has fewer messages.
+bool are_all_sites_peers(const Team& team);
+// Whether every rank is one.
+inline bool has_only_peers(const Team& team) {
+  return team.widest_site() == 1 && are_all_sites_peers(team);
+}
+
 // What a peer does in one round. A source speaks for all the ranks that it has heard from.
 struct Swap {
   Branches sources;
@@ -47,7 +55,10 @@ struct Swap {
 
 // Wide and shallow, for short messages. Every subtree is a range of consecutive ranks.
 struct Tree {
-  Tree(const Team& team, int root);
+  // A narrow one is for messages whose copying outweighs their latency.
+  enum class Width : std::uint8_t { kWide, kNarrow };
+
+  Tree(const Team& team, int root, Width width = Width::kWide);
   // For results that all ranks need. If the top level is narrow, it has no root: its ranks are
   // peers that tell one another in rounds, which saves the hop back down.
   explicit Tree(const Team& team);
@@ -58,7 +69,9 @@ struct Tree {
   int way_to(int peer, int round) const {
     return peers[butterfly().stop_on_the_way(own_peer, peer, round)].rank;
   }
-  Butterfly butterfly() const { return {peers.size(), knob('w') ? knob('w') : peers.size() <= kMostPeers ? kMostPeers : 3}; }
+  Butterfly butterfly() const {
+    return {peers.size(), peers.size() <= kMostPeers ? kMostPeers : kWidestLastRound};
+  }
 
   int parent = kNobody;
   RankRange ranks;    // this rank's subtree

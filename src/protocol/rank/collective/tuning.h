@@ -5,15 +5,6 @@
 
 namespace sluice::collective {
 
-// TRIAL
-inline int knob(char name) {
-  static const char* const knobs = getenv("X");
-  const char digit = knobs ? knobs[name - 'a'] : '0';
-  return digit <= '9' ? digit - '0' : digit - 'A' + 10;
-}
-inline std::size_t kb(char name, std::size_t usual) { return knob(name) ? kKiB << knob(name) : usual; }
-// END
-
 // Every member of a team must have the same. Only tests depart from the defaults, to reach every
 // algorithm with little data.
 struct Tuning {
@@ -25,7 +16,8 @@ struct Tuning {
   // This alone may differ between machines, since it shapes the tree only within a site.
   bool ranks_spin = false;
   int spinning_radix = 4;
-  // Short allreduces use recursive doubling in teams up to this size on one machine.
+  // Short allreduces use recursive doubling in teams up to this size on one machine, and among up
+  // to so many sites.
   int doubling_ranks = 16;
 
   // Long reductions work through this much at a time, split among ranks no finer than a slice.

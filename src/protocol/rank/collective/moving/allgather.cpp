@@ -30,7 +30,7 @@ Step gather_up(Operation& op, const Tree& tree, const Blocks& blocks) {
 
 Step allgather_by_tree(Operation& op, const Blocks& blocks) {
   const View all = blocks.range({0, op.size()});
-  if (knob('k') == 1 || all.bytes() <= op.tuning().piece_bytes) {
+  if (has_only_peers(op.team()) || all.bytes() <= op.tuning().piece_bytes) {
     const Tree tree(op.team());
     co_await gather_up(op, tree, blocks);
     co_await spread(op, all, tree.parent, tree.children);
@@ -140,14 +140,11 @@ Step allgather_by_messages(Operation& op, View input, const Blocks& output) {
   op.copy_own(input, output.block(op.self()));
   const std::uint64_t total_bytes = output.range({0, op.size()}).bytes();
   const Team& team = op.team();
-  if (knob('k') == 1) { co_await allgather_by_tree(op, output); co_return; }
-  if (knob('k') == 2) { co_await swap_in_stripes(op, output); co_return; }
-  if (knob('k') == 3) { co_await pass_round_in_stripes(op, output); co_return; }
   if (is_worth_a_ring(op, total_bytes) && team.sites() <= kMostPeers && team.has_equal_sites()) {
     co_await swap_in_stripes(op, output);
   } else if (is_worth_stripes(op, total_bytes)) {
     co_await pass_round_in_stripes(op, output);
-  } else if (is_worth_a_ring(op, total_bytes)) {
+  } else if (is_worth_a_ring(op, total_bytes) && !has_only_peers(team)) {
     co_await pass_round_sites(op, output);
   } else {
     co_await allgather_by_tree(op, output);

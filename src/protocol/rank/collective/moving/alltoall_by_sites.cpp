@@ -102,14 +102,13 @@ Step swap_between_sites(Operation& op, const Round& round, const std::byte* held
 
 bool has_sites_worth_bundling(const Operation& op) {
   const int sites = op.team().sites();
-  return sites > 1 && (knob('b') || op.size() >= std::max(2 * sites, 4 * op.tuning().window));
+  return sites > 1 && op.size() >= std::max(2 * sites, 4 * op.tuning().window);
 }
 
 bool are_worth_bundling_by_sites(const Operation& op, const Blocks& blocks) {
   const std::uint64_t bytes = blocks.block(0).bytes();
   const int together = sites_in_a_round(op, bytes);
   if (together == 0) return false;
-  if (knob('b')) return true;
   // Each block is copied once more, and in return has only a share of two messages.
   const double messages_saved = 1 - 1.0 / together - 1.0 * op.team().sites() / op.size();
   return static_cast<double>(bytes) <=

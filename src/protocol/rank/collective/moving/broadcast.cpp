@@ -8,8 +8,8 @@
 namespace sluice::collective {
 namespace {
 
-Step spread_short(Operation& op, View data, int root) {
-  const Tree tree(op.team(), root);
+Step spread_whole(Operation& op, View data, int root, Tree::Width width) {
+  const Tree tree(op.team(), root, width);
   co_await spread(op, data, tree.parent, tree.children);
 }
 
@@ -31,33 +31,7 @@ Step spread_within_site(Operation& op, View data, const Pipeline& pipeline) {
   co_await sends.finish();
 }
 
-Step spread_in_pieces(Operation& op, View data, const Pipeline& pipeline) {
-  const Pieces pieces(data, kb('m', op.tuning().fan_out_bytes));
-  const int children = pipeline.children.size() + pipeline.next_sites.size();
-  Transfers receives(op, kPiecesInFlight);
-  Transfers sends(op, kPiecesInFlight * children);
-  std::uint64_t posted = 0;
-  for (std::uint64_t next = 0; next < pieces.count(); ++next) {
-    if (pipeline.parent != kNobody) {
-      for (; posted < std::min(pieces.count(), next + kPiecesInFlight); ++posted) {
-        receives.receive(pipeline.parent, pieces[posted]);
-      }
-      co_await receives.all_but(static_cast<int>(posted - next - 1));
-    }
-    co_await sends.room_for(children);
-    if (knob('o')) send_to_children(sends, pieces[next], pipeline.children);
-    send_to_children(sends, pieces[next], pipeline.next_sites);
-    if (!knob('o')) send_to_children(sends, pieces[next], pipeline.children);
-  }
-  co_await sends.finish();
-}
-
 Step spread_long(Operation& op, View data, int root) {
-  if (knob('f')) {
-    const Pipeline pipeline(op.team(), root, knob('f'));
-    co_await spread_in_pieces(op, data, pipeline);
-    co_return;
-  }
   // In a chain each site sends the data once instead of twice, but the last starts late.
   const bool chain = Pieces(data, op.tuning().piece_bytes).count() >=
                      static_cast<std::uint64_t>(op.team().sites());
@@ -106,9 +80,13 @@ Step spread(Operation& op, View data, int parent, const Branches& children) {
 }
 
 Step spread_from(Operation& op, View data, int root) {
-  if (knob('f')) return spread_long(op, data, root);
-  if (knob('k') == 2) return spread_in_stripes(op, data, root);
-  if (knob('k') == 1 || data.bytes() <= op.tuning().short_bytes) return spread_short(op, data, root);
+  if (data.bytes() <= op.tuning().short_bytes)
+    return spread_whole(op, data, root, Tree::Width::kWide);
+  // So much is pushed without a rendezvous, and over a few hops pieces would gain nothing.
+  if (data.bytes() <= op.tuning().fan_out_bytes && op.team().sites() > 1 &&
+      are_all_sites_peers(op.team())) {
+    return spread_whole(op, data, root, Tree::Width::kNarrow);
+  }
   if (is_worth_stripes(op, data)) return spread_in_stripes(op, data, root);
   return spread_long(op, data, root);
 }

@@ -120,8 +120,9 @@ Step hand_in_block(Operation& op, View input, int root) {
 
 Step deal_blocks(Operation& op, RankRange ranks, const Blocks& input, View own, bool may_be_short) {
   Transfers transfers(op, 2 * op.tuning().window);
+  // Where the root moves on from call to call, the next one is served first.
   for (int shift = 0; shift < ranks.size(); ++shift) {
-    const int rank = ranks.first + ((knob('o') ? 0 : op.self()) + shift) % ranks.size();
+    const int rank = ranks.first + (op.self() + shift) % ranks.size();
     if (rank == op.self()) continue;
     co_await transfers.room_for(1);
     transfers.send_own(rank, input.block(rank - ranks.first));

@@ -15,15 +15,16 @@ using RankSet = std::bitset<kMostRanksOfASmallTeam>;
 struct Label {
   std::uint8_t source;
   std::uint8_t target;
-  std::uint16_t goes_directly;
+  std::uint8_t is_long;
+  std::uint8_t source_is_dense;  // such a rank has a parcel for every other
   std::uint32_t bytes;
 };
 
 std::size_t longest_parcel(const Operation& op) {
   const Tuning& tuning = op.tuning();
   const std::size_t ranks = op.size();
-  return std::min({kb('p', tuning.message_cost_bytes),
-                   kb('q', tuning.parcels_of_a_site_bytes) / ranks / op.team().widest_site(),
+  return std::min({tuning.message_cost_bytes,
+                   tuning.parcels_of_a_site_bytes / ranks / op.team().widest_site(),
                    tuning.segment_bytes / 3 / ranks / ranks});
 }
 
@@ -146,56 +147,68 @@ Step route(Operation& op, Depot& depot) {
   if (tree.children.size() > 0) co_await trade(op, depot, tree.children, subtree, nobody);
 }
 
+RankSet long_blocks(const Operation& op, const Blocks& input, std::size_t longest) {
+  RankSet targets;
+  for (int target = 0; target < op.size(); ++target) {
+    targets[target] = target != op.self() && input.partition().bytes(target) > longest;
+  }
+  return targets;
+}
+
+Step swap_long_blocks(Operation& op, const Blocks& input, RankSet targets, const Blocks& output,
+                      RankSet sources) {
+  Transfers transfers(op, static_cast<int>(sources.count() + targets.count()));
+  transfers.wait_for_receivers();
+  for (int shift = 1; shift < op.size(); ++shift) {
+    const int source = (op.self() + op.size() - shift) % op.size();
+    const int target = (op.self() + shift) % op.size();
+    if (sources[source]) transfers.receive(source, output.block(source), true);
+    if (targets[target]) transfers.send_own(target, input.block(target));
+  }
+  co_await transfers.finish();
+}
+
 }  // namespace
 
+// Parcels only delay a dense exchange of long blocks. No rank can tell alone that a call is one, so
+// the team goes by its last.
 bool can_go_as_parcels(const Operation& op, const Blocks& input, const Blocks& output) {
-  if (knob('a')) return false;
-  if (op.team().sites() == 1 || op.size() <= kMostPeers || op.size() > kMostRanksOfASmallTeam) {
+  const Team& team = op.team();
+  if (team.sites() == 1 || op.size() <= kMostPeers || op.size() > kMostRanksOfASmallTeam) {
     return false;
   }
-  return output.is_uniform() ? output.partition().bytes(0) <= longest_parcel(op)
-                             : &input != &output;
+  if (output.is_uniform()) return output.partition().bytes(0) <= longest_parcel(op);
+  return &input != &output && op.is_blocking() && !team.was_dense_before(op.number());
 }
 
 Step alltoall_as_parcels(Operation& op, const Blocks& input, const Blocks& output) {
   const std::size_t longest = longest_parcel(op);
-  const bool is_uneven = !output.is_uniform();
-  const auto is_long = [&](const Blocks& blocks, int rank) {
-    return blocks.partition().bytes(rank) > longest;
-  };
-  op.stamp_with(sizeof(Label));
-  if (!is_uneven) op.check_length(input.partition().bytes(0), output.partition().bytes(0));
+  const bool may_be_short = !output.is_uniform();
+  op.stamp_with(sizeof(Label));  // so that no rank takes parcels for a block
+  if (!may_be_short) op.check_length(input.partition().bytes(0), output.partition().bytes(0));
+  const RankSet targets = long_blocks(op, input, longest);
+  bool is_dense = 2 * static_cast<int>(targets.count()) > op.size();
   Depot depot(op, longest);
-  Transfers direct(op, 2 * op.size());
-  direct.use_second_tag();
-  direct.wait_for_receivers();
-  for (int shift = 1; shift < op.size(); ++shift) {
-    const int source = (op.self() + op.size() - shift) % op.size();
-    const int target = (op.self() + shift) % op.size();
-    if (is_long(output, source)) direct.receive(source, output.block(source), true);
-    if (input.partition().bytes(target) == 0) continue;
-    const bool goes_directly = is_long(input, target);
-    if (goes_directly && is_uneven) direct.send_own(target, input.block(target));
-    const View data = goes_directly ? View() : input.block(target);
+  for (int target = 0; target < op.size(); ++target) {
+    const bool is_left_out = input.partition().bytes(target) == 0 && may_be_short && !is_dense;
+    if (target == op.self() || is_left_out) continue;
+    const View data = targets[target] ? View() : input.block(target);
     depot.add({static_cast<std::uint8_t>(op.self()), static_cast<std::uint8_t>(target),
-               goes_directly, static_cast<std::uint32_t>(data.bytes())},
+               targets[target], is_dense, static_cast<std::uint32_t>(data.bytes())},
               data);
   }
   co_await route(op, depot);
+  if (!op.is_sound()) co_return;  // and so do all the others
 
-  if (op.is_sound()) {
-    RankSet senders;
-    depot.for_each([&](const Label& label, const View& data) {
-      if (!label.goes_directly) return op.copy_own(data, output.block(label.source), is_uneven);
-      senders.set(label.source);
-    });
-    for (int source = 0; source < op.size(); ++source) {
-      if (source == op.self() || senders[source] == is_long(output, source)) continue;
-      senders[source] ? direct.receive(source, output.block(source)) : direct.withdraw(source);
-    }
-  }
-  op.copy_own(input.block(op.self()), output.block(op.self()), is_uneven);
-  co_await direct.finish();
+  RankSet sources;
+  depot.for_each([&](const Label& label, const View& data) {
+    is_dense |= label.source_is_dense != 0;
+    sources[label.source] = label.is_long != 0;
+    if (!label.is_long) op.copy_own(data, output.block(label.source), may_be_short);
+  });
+  if (is_dense) op.team().note_dense(op.number());
+  if ((targets | sources).any()) co_await swap_long_blocks(op, input, targets, output, sources);
+  op.copy_own(input.block(op.self()), output.block(op.self()), may_be_short);
 }
 
 }  // namespace sluice::collective

@@ -1,9 +1,9 @@
 // An alltoall whose short blocks travel as parcels, along the tree of a short allreduce.
 //
 // A write to the network costs as much as copying tens of KiB, and this way a rank that speaks for
-// its site makes a few, and the others none. An empty block makes no parcel. A long one goes
-// straight to its rank meanwhile, and its parcel only says so. Each rank thus learns the length of
-// every block for it, which its own counts cannot tell it.
+// its site makes a few, and the others none. An empty block makes no parcel. The parcel of a
+// long one only says that it will follow directly. Each rank thus learns which blocks come for it,
+// which its own counts cannot tell it. See journal/collectives-between-machines.md.
 #pragma once
 
 #include "protocol/rank/collective/operation.h"

@@ -58,7 +58,7 @@ class Round {
 
 Slicing::Slicing(const Operation& op, std::size_t segment_bytes, const Reduction& reduction)
     : element_bytes_(reduction.element_bytes()), elements_(segment_bytes / element_bytes_) {
-  const std::size_t slices = std::min(elements_, segment_bytes / kb('j', op.tuning().slice_bytes));
+  const std::size_t slices = std::min(elements_, segment_bytes / op.tuning().slice_bytes);
   most_owners_ = power_of_two_below(std::clamp<std::size_t>(slices, 1, kMostOwners));
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "protocol/rank/collective/meeting/algorithms.h"
+#include "protocol/rank/collective/moving/spread.h"
 #include "protocol/rank/collective/reducing/short_reductions.h"
 
 namespace sluice::collective {
@@ -31,19 +32,25 @@ class Widening final : public Reduction {
   }
 };
 
-Step compare_lengths_by_messages(Operation& op, std::uint64_t bytes) {
+Step compare_lengths_by_messages(Operation& op, std::uint64_t bytes, int root) {
   Lengths all{bytes, bytes};
   const View view(reinterpret_cast<std::byte*>(&all), bytes > 0 ? sizeof all : 0);
   Widening widening;
-  co_await allreduce_short(op, view, view, widening);
+  if (root == kNobody) {
+    co_await allreduce_short(op, view, view, widening);
+  } else {
+    co_await reduce_short(op, view, view, widening, root);
+    const Tree tree(op.team(), root);
+    co_await spread(op, view, tree.parent, tree.children);
+  }
   if (all.least != all.most) op.note(bytes < all.most ? Mismatch::kTooLong : Mismatch::kTooShort);
 }
 
 }  // namespace
 
-Step compare_lengths(Operation& op, std::uint64_t bytes) {
+Step compare_lengths(Operation& op, std::uint64_t bytes, int root) {
   if (op.can_meet()) return meeting::compare_lengths(op, bytes);
-  return compare_lengths_by_messages(op, bytes);
+  return compare_lengths_by_messages(op, bytes, root);
 }
 
 }  // namespace sluice::collective

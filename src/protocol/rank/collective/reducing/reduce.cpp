@@ -19,17 +19,19 @@ class NothingToCombine final : public Reduction {
 };
 NothingToCombine nothing_to_combine;
 
-// Among a few sites the tree crosses the network once, and halving several times.
+// Peers cross the network half as often as halving does. But they carry whole vectors, which the
+// ranks of a site would share.
 bool is_short(const Operation& op, const View& input) {
-  if (knob('n')) return knob('n') == 1;
-  return input.bytes() <= (op.team().sites() <= kMostPeers ? 3 : 1) * op.tuning().short_bytes;
+  const int factor = has_only_peers(op.team()) ? 8 : are_all_sites_peers(op.team()) ? 3 : 1;
+  return input.bytes() <= factor * op.tuning().short_bytes;
 }
 
 // On the way to one root the tree moves no more than halving does, and spares comparing lengths.
+// The root holds the partial results of all its children at once.
 bool is_short_for_a_root(const Operation& op, const View& input) {
-  if (knob('l')) return true;
-  const bool has_few_sites = op.team().sites() > 1 && op.team().sites() <= kMostPeers;
-  return has_few_sites ? input.bytes() <= 8 * op.tuning().short_bytes : is_short(op, input);
+  if (op.team().sites() == 1 || !are_all_sites_peers(op.team())) return is_short(op, input);
+  const std::size_t limit = 8 * op.tuning().short_bytes;
+  return input.bytes() <= limit || (op.size() <= 16 && input.bytes() < 2 * limit);
 }
 
 bool meets(const Operation& op, const Reduction& reduction) {
@@ -37,7 +39,7 @@ bool meets(const Operation& op, const Reduction& reduction) {
 }
 
 std::size_t full_segment(const Operation& op, const Reduction& reduction) {
-  return reduction.whole_elements(kb('i', op.tuning().segment_bytes));
+  return reduction.whole_elements(op.tuning().segment_bytes);
 }
 
 std::size_t segment_size(const Operation& op, const View& input, const Reduction& reduction) {
@@ -113,8 +115,9 @@ Step deliver(Operation& op, const Slicing& slicing, const std::byte* work, std::
   co_await receives.finish();
 }
 
-Step reduce_long(Operation& op, View input, const Recipients& to, Reduction& reduction) {
-  co_await compare_lengths(op, input.bytes());
+Step reduce_long(Operation& op, View input, const Recipients& to, Reduction& reduction,
+                 int root = kNobody) {
+  co_await compare_lengths(op, input.bytes(), root);
   if (!op.is_sound()) co_return;
   const std::size_t segment = segment_size(op, input, reduction);
   const Scratch work(op.pool(), segment);
@@ -140,7 +143,7 @@ Step reduce_by_messages(Operation& op, View input, View output, Reduction& reduc
   } else {
     const Partition one_share(input.bytes());
     const Recipients to{one_share, root, op.self() == root ? output : View(), 0};
-    co_await reduce_long(op, input, to, reduction);
+    co_await reduce_long(op, input, to, reduction, root);
   }
 }
 

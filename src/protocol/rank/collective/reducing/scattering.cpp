@@ -29,7 +29,8 @@ struct Pass {
   std::size_t most;
 
   std::size_t bytes(int share) const {
-    return std::min<std::uint64_t>(shares.bytes(share) - std::min(offset, shares.bytes(share)), most);
+    return std::min<std::uint64_t>(shares.bytes(share) - std::min(offset, shares.bytes(share)),
+                                   most);
   }
   std::size_t total(int ranks) const {
     std::size_t sum = 0;
@@ -88,7 +89,7 @@ void compare_headings(Operation& op, const std::byte* message, const Heading& ow
 // Hands on the pieces at `places` that other ranks will hold, and leaves there those that stay.
 Step halve(Operation& op, const Butterfly& butterfly, int round, const Pass& pass,
            const Shelf& shelf, const Heading& heading, RankRange& places, Reduction& reduction) {
-  Transfers transfers(op, op.size() + kMostPeers);
+  Transfers transfers(op, op.size() + kWidestLastRound);
   int next = places.first;
   butterfly.for_each_target(op.self(), round, [&](int target) {
     const RankRange its{next, next + shelf.count(target, round + 1)};
@@ -100,7 +101,7 @@ Step halve(Operation& op, const Butterfly& butterfly, int round, const Pass& pas
   int blocks = 0;
   butterfly.for_each_source(op.self(), round, [&](int) { ++blocks; });
   const Scratch arrivals(op.pool(), (blocks - 1) * own.bytes());
-  std::array<std::byte*, kMostPeers> values{};
+  std::array<std::byte*, kWidestLastRound> values{};
   int block = 0;
   butterfly.for_each_source(op.self(), round, [&](int source) {
     std::byte* const room = arrivals.data() + (block - (source > op.self())) * own.bytes();
@@ -126,7 +127,7 @@ Step halve(Operation& op, const Butterfly& butterfly, int round, const Pass& pas
 }
 
 Step reduce_pass(Operation& op, View input, View output, const Pass& pass, Reduction& reduction) {
-  const Butterfly butterfly(op.size(), knob('h') ? knob('h') : 3);
+  const Butterfly butterfly(op.size(), kWidestLastRound);
   const Shelf shelf(op, butterfly, pass);
   const Heading heading = heading_for(pass.shares, op.size());
   for (int place = 0; place < op.size(); ++place) {
@@ -136,7 +137,8 @@ Step reduce_pass(Operation& op, View input, View output, const Pass& pass, Reduc
     std::memcpy(slot.data(), &heading, sizeof heading);
     std::memcpy(slot.data() + slot.bytes() - sizeof heading, &heading, sizeof heading);
     if (pass.bytes(share) == 0) continue;
-    input.part(pass.shares.offset(share) + pass.offset, pass.bytes(share)).read(shelf.piece_at(place));
+    input.part(pass.shares.offset(share) + pass.offset, pass.bytes(share))
+        .read(shelf.piece_at(place));
   }
   RankRange places{0, op.size()};
   for (int round = 0; round < butterfly.rounds(); ++round) {
@@ -149,13 +151,13 @@ Step reduce_pass(Operation& op, View input, View output, const Pass& pass, Reduc
 }  // namespace
 
 bool can_halve_into_shares(const Operation& op, const Reduction& reduction) {
-  return op.team().sites() > 1 && op.size() <= kMostRanksOfASmallTeam && !knob('g') &&
+  return op.team().sites() > 1 && op.size() <= kMostRanksOfASmallTeam &&
          reduction.element_bytes() <= op.tuning().segment_bytes / 2 / op.size();
 }
 
 Step halve_into_shares(Operation& op, View input, View output, const Partition& shares,
                        Reduction& reduction) {
-  const std::size_t most = kb('i', op.tuning().segment_bytes / 2);
+  const std::size_t most = op.tuning().segment_bytes / 2;
   Pass pass{shares, 0, reduction.whole_elements(most / op.size())};
   std::uint64_t left = input.bytes();
   do {

@@ -110,12 +110,7 @@ Step allreduce_by_doubling(Operation& op, View input, View output, Reduction& re
 
 Step reduce_short(Operation& op, View input, View output, Reduction& reduction, int root) {
   const Tree tree(op.team(), root);
-  const std::size_t piece = reduction.whole_elements(kb('m', 64 * kKiB + 1024));
-  const Pieces inputs(input, piece);
-  const Pieces outputs(output, piece);
-  for (std::uint64_t next = 0; next < inputs.count() && (next == 0 || op.is_sound()); ++next) {
-    co_await reduce_up(op, tree, inputs[next], op.self() == root ? outputs[next] : View(), reduction);
-  }
+  co_await reduce_up(op, tree, input, output, reduction);
 }
 
 Step allreduce_short(Operation& op, View input, View output, Reduction& reduction) {

@@ -135,6 +135,26 @@ TEST(DifferentLengths, AreNoticedWhereverTheSegmentsEnd) {
   }
 }
 
+// The others may wait, but by default the root's error ends the job.
+TEST(DifferentLengths, AreNoticedByTheRootOfAReductionWhateverAlgorithmsTheyChoose) {
+  constexpr JobShape kShape{10, 5};
+  for (int trial = 0; trial < 2 * kShape.ranks * kShape.ranks; ++trial) {
+    const int root = trial / 2 % kShape.ranks;
+    const int odd_rank = trial / 2 / kShape.ranks;
+    TestJob job({kShape, {.short_bytes = kWord}});
+    std::deque<Memory> data;
+    for (int rank = 0; rank < kShape.ranks; ++rank) {
+      data.emplace_back(Words((rank == odd_rank) == (trial % 2 == 0) ? 1 : 100), false);
+    }
+    Mixing mixing;
+    static_cast<void>(job.run([&](Operation& op) {
+      return reduce(op, data[op.self()].buffer(), data[op.self()].buffer(), mixing, root);
+    }));
+    ASSERT_EQ(job.operations_finished(root), 1) << trial;
+    EXPECT_NE(job.mismatch(root), Mismatch::kNone);
+  }
+}
+
 // Up to 2 words go by sites in one round, and up to 6 in several. More go directly.
 TEST(DifferentLengths, AreNoticedByEveryRankOfAnAlltoallThatMayGoBySites) {
   constexpr JobShape kShape{17, 5};
@@ -189,6 +209,35 @@ TEST(DifferentLengths, AreNoticedByEveryRankOfAReduceScatterAmongFewSites) {
       }));
       for (int rank = 0; rank < kRanks; ++rank) {
         EXPECT_EQ(job.mismatch(rank) == Mismatch::kNone, usual == odd) << usual << " " << odd;
+      }
+    }
+  }
+}
+
+// No stamp helps here. One rank moves a word between the last two shares, or adds one to the last.
+TEST(DifferentShares, AreNoticedByEveryRankOfASmallTeam) {
+  for (const JobShape& shape : {JobShape{3, 2}, {7, 7}, {8, 4}, {13, 5}}) {
+    for (int trial = 0; trial < 2 * shape.ranks; ++trial) {
+      const bool is_longer = trial % 2 == 0;
+      TestJob job({shape, {.segment_bytes = 4 * kWord * shape.ranks}});
+      std::deque<Memory> data;
+      std::deque<Partition> shares;
+      for (int rank = 0; rank < shape.ranks; ++rank) {
+        std::vector<std::uint64_t> offsets;
+        for (int share = 0; share <= shape.ranks; ++share) offsets.push_back(9 * kWord * share);
+        if (rank == trial / 2) offsets[shape.ranks - !is_longer] += kWord;
+        data.emplace_back(words_from(rank, offsets.back() / kWord), false);
+        shares.emplace_back(offsets);
+      }
+      Mixing mixing;
+      ASSERT_TRUE(job.run([&](Operation& op) {
+        const View all = data[op.self()].buffer();
+        const Partition& own = shares[op.self()];
+        return reduce_scatter(op, all, all.part(0, own.bytes(op.self())), own, mixing);
+      }));
+      for (int rank = 0; rank < shape.ranks; ++rank) {
+        EXPECT_NE(job.mismatch(rank), Mismatch::kNone);
+        EXPECT_TRUE(is_longer || job.mismatch(rank) != Mismatch::kTooLong);
       }
     }
   }

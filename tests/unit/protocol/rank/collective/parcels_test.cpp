@@ -1,0 +1,124 @@
+// Alltoalls of small teams on several machines.
+#include <gtest/gtest.h>
+
+#include "test_data.h"
+#include "test_job.h"
+
+namespace sluice::collective {
+namespace {
+
+// In words.
+using Lengths = std::function<std::size_t(int source, int target)>;
+
+constexpr std::size_t kLong = 5 * kKiB / kWord;
+
+Lengths all_of(std::size_t words) {
+  return [=](int, int) { return words; };
+}
+
+// Checks what arrives, and that just those ranks are told which have lost data.
+void run_uneven(TestJob& job, const Lengths& sent, const Lengths& expected) {
+  const int ranks = job.size();
+  std::deque<Memory> inputs;
+  std::deque<Memory> outputs;
+  std::deque<Blocks> blocks;
+  for (int rank = 0; rank < ranks; ++rank) {
+    std::vector<Buffer> from;
+    std::vector<Buffer> into;
+    for (int peer = 0; peer < ranks; ++peer) {
+      const Words words = words_from(rank * ranks + peer, sent(rank, peer));
+      from.push_back(inputs.emplace_back(words, false).buffer());
+      into.push_back(outputs.emplace_back(Words(expected(peer, rank)), false).buffer());
+    }
+    blocks.emplace_back(from);
+    blocks.emplace_back(into);
+  }
+  ASSERT_TRUE(job.run([&](Operation& op) {
+    return alltoall(op, blocks[2UL * op.self()], blocks[2UL * op.self() + 1]);
+  }));
+  for (int rank = 0; rank < ranks; ++rank) {
+    bool has_lost_data = false;
+    for (int source = 0; source < ranks; ++source) {
+      Words words = words_from(source * ranks + rank, sent(source, rank));
+      has_lost_data |= words.size() > expected(source, rank);
+      words.resize(expected(source, rank));
+      ASSERT_EQ(outputs[rank * ranks + source].words(), words);
+    }
+    ASSERT_EQ(job.mismatch(rank), has_lost_data ? Mismatch::kTooLong : Mismatch::kNone);
+  }
+}
+
+TEST(Parcels, ArriveWhateverEachEndTakesTheLengthToBe) {
+  constexpr std::array<std::size_t, 6> kWords{0, 0, 0, 1, 30, kLong};
+  for (unsigned seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const int ranks = 4 + static_cast<int>(seed);
+    JobPlan plan{.shape = {ranks, 2 + static_cast<int>(random() % (ranks - 1))}, .seed = seed};
+    if (seed % 2 == 0) plan.tuning.send_mode = SendMode::kSynchronous;
+    std::vector<std::size_t> sent(1UL * ranks * ranks);
+    for (std::size_t& words : sent) words = kWords[random() % kWords.size()];
+    std::vector<std::size_t> expected = sent;
+    for (int change = 0; change < ranks; ++change) {
+      expected[random() % sent.size()] = kWords[random() % kWords.size()];
+    }
+    TestJob job(plan);
+    ASSERT_NO_FATAL_FAILURE(run_uneven(
+        job, [&](int source, int target) { return sent[source * ranks + target]; },
+        [&](int source, int target) { return expected[source * ranks + target]; }));
+  }
+}
+
+TEST(Parcels, TakeAsFewMessagesAsABarrier) {
+  for (const JobShape& shape : {JobShape{8, 4}, {32, 4}, {15, 5}, {16, 16}, {60, 30}}) {
+    TestJob job({shape});
+    ASSERT_TRUE(job.run(barrier));
+    const std::uint64_t messages = job.traffic().messages;
+    run_uneven(job, all_of(1), all_of(1));
+    EXPECT_EQ(job.traffic().messages, messages);
+  }
+}
+
+TEST(Parcels, AreGivenUpByAllForAWhileWhenOneRankSendsMostlyLongBlocks) {
+  constexpr std::uint64_t kAsParcels = 4UL * 3;
+  constexpr std::uint64_t kDirectly = 8UL * 6;
+  TestJob job({.shape = {8, 4}});
+  const Lengths dense = [](int source, int target) {
+    return source == 3 && target < 7 ? kLong : 0;
+  };
+  run_uneven(job, dense, dense);
+  run_uneven(job, all_of(1), all_of(1));
+  EXPECT_GE(job.traffic().messages_between_machines, kDirectly);
+  ASSERT_TRUE(job.run(barrier, static_cast<int>(Tuning().run_ahead)));
+  run_uneven(job, all_of(1), all_of(1));
+  EXPECT_EQ(job.traffic().messages_between_machines, kAsParcels);
+}
+
+// A rank that chooses another algorithm may wait, but all the others are told.
+TEST(Parcels, OfEqualBlocksShowThatARankHasAnotherLength) {
+  constexpr JobShape kShape{10, 5};
+  for (int odd_rank = 0; odd_rank < kShape.ranks; ++odd_rank) {
+    for (const std::size_t odd : {std::size_t{0}, std::size_t{3}, kLong}) {
+      std::deque<Memory> memory;
+      std::deque<Blocks> blocks;
+      for (int each = 0; each < 2 * kShape.ranks; ++each) {
+        memory.emplace_back(words_from(each, kShape.ranks * (each / 2 == odd_rank ? odd : 2)),
+                            false);
+        blocks.emplace_back(memory.back().buffer(), kShape.ranks);
+      }
+      TestJob job({kShape});
+      const bool have_all_ended = job.run([&](Operation& op) {
+        return alltoall(op, blocks[2UL * op.self()], blocks[2UL * op.self() + 1]);
+      });
+      EXPECT_TRUE(have_all_ended || odd == kLong);
+      for (int rank = 0; rank < kShape.ranks; ++rank) {
+        if (rank == odd_rank && !have_all_ended) continue;
+        ASSERT_EQ(job.operations_finished(rank), 1);
+        EXPECT_NE(job.mismatch(rank), Mismatch::kNone);
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace sluice::collective
