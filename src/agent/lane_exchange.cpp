@@ -6,13 +6,6 @@
 #include "os/local_socket.h"
 
 namespace sluice {
-namespace {
-
-os::FileDescriptor make_epoll() {
-  return os::FileDescriptor(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
-}
-
-}  // namespace
 
 LaneExchange::LaneExchange(os::EventLoop& loop, const shm::Segment& segment, Network& network)
     : SharedLaneWire(segment),
@@ -21,13 +14,12 @@ LaneExchange::LaneExchange(os::EventLoop& loop, const shm::Segment& segment, Net
       sockets_(segment.facts().lanes.slots),
       ranks_(sockets_.empty() ? 0 : segment.rank_count()) {
   if (sockets_.empty()) return;
-  ranks_epoll_ = make_epoll();
-  own_epoll_ = make_epoll();
+  epoll_ = os::FileDescriptor(os::checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1"));
   watch(true);
 }
 
 LaneExchange::~LaneExchange() {
-  if (is_watching_) loop_.remove(own_epoll_.get());
+  if (is_watching_) loop_.remove(epoll_.get());
 }
 
 void LaneExchange::add_line(RankId rank, os::FileDescriptor line) {
@@ -49,17 +41,13 @@ bool LaneExchange::adopt(ConnectionId connection, std::vector<LaneTicket> ticket
   prepare_rank_socket(socket_of(slot));
   epoll_event input{.events = EPOLLIN | EPOLLET, .data = {.fd = slot}};
   // A lane that nobody watches gets stuck, and is closed.
-  for (const int epoll : {own_epoll_.get(), ranks_epoll_.get()}) {
-    epoll_ctl(epoll, EPOLL_CTL_ADD, socket_of(slot), &input);
-  }
+  epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, socket_of(slot), &input);
   for (Rank& rank : ranks_) rank.slots_to_offer |= SharedSet::bit(slot);
   return true;
 }
 
 void LaneExchange::reset(int slot) {
-  for (const int epoll : {own_epoll_.get(), ranks_epoll_.get()}) {
-    epoll_ctl(epoll, EPOLL_CTL_DEL, socket_of(slot), nullptr);
-  }
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket_of(slot), nullptr);
   reset_for_all_holders(socket_of(slot));
   sockets_[slot] = {};
   for (Rank& rank : ranks_) rank.slots_to_offer &= ~SharedSet::bit(slot);
@@ -74,7 +62,7 @@ void LaneExchange::announce_to(std::int32_t index) {
   Rank& rank = ranks_[index];
   for (; rank.line && rank.slots_to_offer != 0; rank.slots_to_offer &= rank.slots_to_offer - 1) {
     const Socket& socket = sockets_[std::countr_zero(rank.slots_to_offer)];
-    const std::array descriptors{socket.fd.get(), ranks_epoll_.get()};
+    const std::array descriptors{socket.fd.get()};
     const ConstBytes ticket = std::as_bytes(std::span(&socket.tickets[index], 1));
     if (!os::send_with_descriptors(rank.line.get(), ticket, descriptors)) break;
   }
@@ -82,9 +70,13 @@ void LaneExchange::announce_to(std::int32_t index) {
   segment().board(index).demand_attention();
 }
 
-std::uint64_t LaneExchange::poll() {
+std::uint64_t LaneExchange::poll(std::uint64_t lanes) {
   if (!std::exchange(may_have_events_, !is_watching_)) return 0;
-  return take_events(own_epoll_.get()).value_or(0);
+  std::array<epoll_event, kMostLanes> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+  std::uint64_t readable = 0;
+  for (int i = 0; i < count; ++i) readable |= SharedSet::bit(events[i].data.fd);
+  return readable & lanes;
 }
 
 bool LaneExchange::has_bytes_in_flight(int slot) { return has_segments_in_flight(socket_of(slot)); }
@@ -129,8 +121,8 @@ void LaneExchange::withdraw_for_pump(int slot) {
 void LaneExchange::watch(bool is_watching) {
   is_watching_ = is_watching;
   may_have_events_ = true;
-  if (!is_watching) return loop_.remove(own_epoll_.get());
-  loop_.add(own_epoll_.get(), EPOLLIN, [this](std::uint32_t) { may_have_events_ = true; });
+  if (!is_watching) return loop_.remove(epoll_.get());
+  loop_.add(epoll_.get(), EPOLLIN, [this](std::uint32_t) { may_have_events_ = true; });
 }
 
 bool LaneExchange::has_rank_with_tasks() const {

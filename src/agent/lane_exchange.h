@@ -2,7 +2,7 @@
 // the system calls. It runs on the agent's thread.
 //
 // A rank that sees an open lane calls on a line of its own (shm/broker_line.h). From then on it is
-// sent each lane's ticket with two descriptors: the socket, and an epoll that all ranks share.
+// sent each lane's ticket with its socket.
 #pragma once
 
 #include "agent/network.h"
@@ -29,7 +29,7 @@ class LaneExchange final : public shm::SharedLaneWire, public LaneSockets {
   };
 
   int socket_of(int slot) const override { return sockets_[slot].fd.get(); }
-  std::uint64_t poll() override;
+  std::uint64_t poll(std::uint64_t lanes) override;
   void show(LaneVisit /*visit*/) override {}
   void wake_agent() override { segment().machine().has_news.store(true); }
 
@@ -49,9 +49,7 @@ class LaneExchange final : public shm::SharedLaneWire, public LaneSockets {
 
   os::EventLoop& loop_;
   Network& network_;
-  // The agent has its own, since a rank may be stopped just after it has taken an event.
-  os::FileDescriptor ranks_epoll_;
-  os::FileDescriptor own_epoll_;
+  os::FileDescriptor epoll_;  // edge-triggered, and its data are slots
   bool is_watching_ = false;
   bool may_have_events_ = true;
   std::vector<Socket> sockets_;  // by slot

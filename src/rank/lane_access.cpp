@@ -1,5 +1,7 @@
 #include "rank/lane_access.h"
 
+#include <poll.h>
+
 #include "os/local_socket.h"
 #include "shm/broker_line.h"
 
@@ -35,13 +37,11 @@ bool LaneAccess::take_ticket(RankLanes& lanes) {
   if (os::receive_with_descriptors(line_.get_if_intact(), message, given) != sizeof ticket) {
     return false;
   }
-  if (given.size() != 2) return true;  // the program has no descriptor to spare just now
-  if (epoll_.get() < 0) {
-    epoll_ = os::KeptDescriptor(std::move(given[1]));
-    polled_.store(epoll_.get());
-  }
+  if (given.size() != 1) return true;  // the program has no descriptor to spare just now
   forget_lanes_that_are_gone(lanes);
   sockets_.at(ticket.slot) = os::KeptDescriptor(std::move(given[0]));
+  polled_[ticket.slot].store(socket_of(ticket.slot));
+  can_poll_.store(true);
   lanes.add(ticket);
   return true;
 }
@@ -54,16 +54,30 @@ void LaneAccess::forget_lanes_that_are_gone(RankLanes& lanes) {
 
 void LaneAccess::shut_down() {
   has_called_ = true;
-  polled_.store(-1);
+  can_poll_.store(false);
   line_ = {};
-  epoll_ = {};
   for (os::KeptDescriptor& socket : sockets_) socket = {};
 }
 
-std::uint64_t LaneAccess::poll() {
-  const std::optional<std::uint64_t> slots = take_events(polled_.load());
-  if (!slots) polled_.store(-1);
-  return slots.value_or(0);
+bool LaneAccess::check_descriptors() {
+  if (XV(C,1) && !line_.is_intact()) can_poll_.store(false);
+  return can_poll();
+}
+
+// Not epoll: one that the ranks share is too contended, and one each would slow every arrival.
+std::uint64_t LaneAccess::poll(std::uint64_t lanes) {
+  std::array<pollfd, kMostLanes> asked;
+  std::size_t count = 0;
+  for (std::uint64_t left = lanes; left != 0; left &= left - 1) {
+    asked[count++] = {.fd = polled_[std::countr_zero(left)].load(), .events = POLLIN};
+  }
+  if (::poll(asked.data(), count, 0) <= 0) return 0;
+  std::uint64_t readable = 0;
+  for (const pollfd& answer : std::span(asked).first(count)) {
+    if (answer.revents != 0) readable |= SharedSet::bit(std::countr_zero(lanes));
+    lanes &= lanes - 1;
+  }
+  return readable;
 }
 
 // Only the beginning of a visit has to be ordered before a load.

@@ -11,7 +11,7 @@
 
 namespace sluice {
 
-// All of it needs the engine's mutex, but for poll() and wake_agent().
+// All of it needs the engine's mutex, but for can_poll(), poll() and wake_agent().
 class LaneAccess final : public shm::SharedLaneWire {
  public:
   explicit LaneAccess(const Attachment& attachment)
@@ -20,13 +20,15 @@ class LaneAccess final : public shm::SharedLaneWire {
         sockets_(attachment.facts().lanes.slots) {}
 
   void take_news(RankLanes& lanes);
-  bool can_poll() const { return polled_.load() >= 0; }  // without the mutex
+  bool can_poll() const { return can_poll_.load(); }
+  // A read would harm any other socket, so ask this first whenever the program has run.
+  bool check_descriptors();
   // When the job is over, and no other thread is in a call.
   void shut_down();
 
  private:
   int socket_of(int slot) const override { return sockets_[slot].get(); }
-  std::uint64_t poll() override;
+  std::uint64_t poll(std::uint64_t lanes) override;
   void show_writing_to(const shm::PacketRing* ring) override { attachment_.show_writing_to(ring); }
   void show(LaneVisit visit) override;
   void wake_agent() override { attachment_.tell_agent(); }
@@ -38,9 +40,9 @@ class LaneAccess final : public shm::SharedLaneWire {
   const Attachment& attachment_;
   bool has_called_ = false;
   os::KeptDescriptor line_;
-  os::KeptDescriptor epoll_;
-  std::atomic<int> polled_ = -1;             // that, while it works
+  std::atomic<bool> can_poll_ = false;
   std::vector<os::KeptDescriptor> sockets_;  // by slot
+  std::array<std::atomic<int>, kMostLanes> polled_{};  // their numbers, which may be stale
 };
 
 }  // namespace sluice

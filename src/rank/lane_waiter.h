@@ -15,11 +15,15 @@ class LaneWaiter {
 
   // Returns whether there was so much to do that the thread should stay awake for more. The small
   // messages of other ranks do not need its help.
-  bool help() const {
+  bool help() {
     constexpr std::size_t kMuchBytes = 32 * kKiB;
-    if (!remote_.attend(true)) return false;
+    using enum RankLanes::Caller;
+    if (!remote_.can_pump()) return false;
+    const auto readable = remote_.lanes().attend(mutex_.threads_in_calls() == 1 ? kWaitsAlone : kWaits);
+    if (!readable) return false;
     const std::unique_lock lock(mutex_, std::try_to_lock);
-    return lock && remote_.lanes().pump() >= kMuchBytes;
+    if (!lock || !(std::exchange(has_checked_, true) || remote_.check_descriptors())) return false;
+    return remote_.lanes().pump(*readable) >= kMuchBytes;
   }
 
   void before_sleep() const {
@@ -38,6 +42,7 @@ class LaneWaiter {
  private:
   RemotePath& remote_;
   os::CallLock& mutex_;
+  bool has_checked_ = false;
 };
 
 }  // namespace sluice

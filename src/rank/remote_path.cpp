@@ -53,7 +53,7 @@ void RemotePath::commit(const PacketHeader& header) {
 
 void RemotePath::flush_unless_batched() {
   const Time now = os::now();
-  if (batches_.may_hold(now) && lanes_.can_put_off_flush()) return batches_.on_leave(now);
+  if (batches_.may_hold(now) && lanes_.put_off_flush()) return batches_.on_leave(now);
   lanes_.flush();
   batches_.on_leave(os::now());
 }
@@ -61,12 +61,13 @@ void RemotePath::flush_unless_batched() {
 // While all ranks of a machine are sending, none is waiting, and so none reads the lanes' credit.
 void RemotePath::look_for_credit() {
   bytes_offered_ = 0;
-  if (attachment_.segment().lanes().board().waiters.load() == 0) pump_once();
+  if (attachment_.segment().lanes().board().helpers.load() == 0) pump_once();
 }
 
 bool RemotePath::pump_once() {
-  if (!attend(false)) return false;
-  const bool has_moved = lanes_.pump() > 0;
+  const auto readable = can_pump() ? lanes_.attend(RankLanes::Caller::kPolls) : std::nullopt;
+  if (!readable || !check_descriptors()) return false;
+  const bool has_moved = lanes_.pump(*readable) > 0;
   lanes_.see_to_unsent();
   return has_moved;
 }

@@ -39,9 +39,8 @@ class RemotePath {
 
   RankLanes& lanes() { return lanes_; }
   const RankLanes& lanes() const { return lanes_; }
-  // Both without the mutex. The second may find that the program has closed the lanes' descriptors.
-  bool can_pump() const { return access_.can_poll(); }
-  bool attend(bool will_stay) { return can_pump() && lanes_.attend(will_stay) && can_pump(); }
+  bool can_pump() const { return access_.can_poll(); }  // without the mutex
+  bool check_descriptors() { return access_.check_descriptors(); }
   // For a thread that only polls. Returns whether it has moved anything.
   bool pump_once();
   // Whenever the rank has been asked for its attention.

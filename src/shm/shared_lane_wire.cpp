@@ -1,6 +1,5 @@
 #include "shm/shared_lane_wire.h"
 
-#include <sys/epoll.h>
 #include <sys/socket.h>
 
 namespace sluice::shm {
@@ -15,24 +14,34 @@ std::optional<std::size_t> SharedLaneWire::write(int slot, ConstBytes first, Con
                        .msg_namelen = sizeof nowhere,
                        .msg_iov = pieces,
                        .msg_iovlen = std::size(pieces)};
-  const ssize_t bytes = sendmsg(socket_of(slot), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (XV(PK,1) == 1) segment_.lanes().lane(slot).peeks.store(false, std::memory_order_relaxed);
+  constexpr int kFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
+  const ssize_t bytes = first.empty() && XV(T,1) ? sendto(socket_of(slot), second.data(), second.size(), kFlags, (sockaddr*)&nowhere, sizeof nowhere) : sendmsg(socket_of(slot), &message, kFlags);
   if (bytes < 0 && errno != EAGAIN) return std::nullopt;
   return std::max<ssize_t>(bytes, 0);
 }
 
 std::optional<std::size_t> SharedLaneWire::read(int slot, Bytes room) {
-  const ssize_t bytes = recv(socket_of(slot), room.data(), room.size(), MSG_DONTWAIT);
+  SharedLane& lane = segment_.lanes().lane(slot);
+  std::array<std::byte, 2 * kKiB> again;
+  const auto discard = [&] {
+    const ssize_t bytes = std::exchange(lane.peeked_bytes, 0);
+    return recv(socket_of(slot), nullptr, bytes, MSG_DONTWAIT | MSG_TRUNC) == bytes;
+  };
+  if (lane.peeked_bytes > again.size() && !discard()) return std::nullopt;
+  const std::size_t seen = std::min<std::size_t>(lane.peeked_bytes, again.size());
+  const bool peeks = lane.peeks.load() && XV(PK,1);
+  iovec pieces[] = {{again.data(), seen}, {room.data(), room.size()}};
+  msghdr message{.msg_iov = pieces, .msg_iovlen = 2};
+  const int flags = MSG_DONTWAIT | (peeks ? MSG_PEEK : 0);
+  const ssize_t bytes = seen ? recvmsg(socket_of(slot), &message, flags) : recv(socket_of(slot), room.data(), room.size(), flags);
   if (bytes == 0 || (bytes < 0 && errno != EAGAIN)) return std::nullopt;
-  return std::max<ssize_t>(bytes, 0);
-}
-
-std::optional<std::uint64_t> SharedLaneWire::take_events(int epoll) {
-  std::array<epoll_event, 64> events;
-  const int count = epoll_wait(epoll, events.data(), events.size(), 0);
-  if (count < 0 && errno != EINTR) return std::nullopt;
-  std::uint64_t slots = 0;
-  for (int i = 0; i < count; ++i) slots |= SharedSet::bit(events[i].data.fd);
-  return slots;
+  if (bytes < 0) return 0;
+  const std::size_t fresh = bytes - seen;
+  lane.peeked_bytes = peeks ? bytes : 0;
+  if (fresh == 0 && peeks && !discard()) return std::nullopt;
+  if (fresh > 0) lane.peeks.store(fresh < 20 * kKiB, std::memory_order_relaxed);
+  return fresh;
 }
 
 LaneWire::Intake SharedLaneWire::reserve_in_inbox(int slot, const PacketHeader& header,

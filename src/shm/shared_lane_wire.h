@@ -15,17 +15,14 @@ class SharedLaneWire : public LaneWire {
   Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) final;
   bool commit_to_inbox(const PacketHeader& header, ConstBytes payload) final;
   void withdraw_from_inbox(const PacketHeader& header) final;
-  std::uint32_t delivered_by_agent(RankId source) const final {
-    return segment_.delivered_by_agent()[source].load();
+  std::uint32_t delivered_by_agent(std::size_t stream) const final {
+    return segment_.delivered_by_agent()[stream].load();
   }
   PoolPressure pool_pressure() const final { return segment_.highest_pool_pressure(); }
   bool job_is_stopped() const final { return segment_.agent().is_stopped(); }
   void wake_senders() final;
 
  protected:
-  // `epoll` is edge-triggered, and its data are slots. Nothing if it has been closed.
-  static std::optional<std::uint64_t> take_events(int epoll);
-
   virtual int socket_of(int slot) const = 0;
   // See RankBoard::writes_to.
   virtual void show_writing_to(const PacketRing* /*ring*/) {}

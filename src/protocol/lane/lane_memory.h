@@ -99,6 +99,7 @@ struct SharedLane {
   std::uint32_t run_left;
   Flag credit_is_due;  // however little has been delivered; the agent sets it
   LaneRecord credit;
+  std::uint32_t peeked_bytes; Flag peeks;
 
   // For the buffer of arrivals, whose first record is at delivered(), and for the words below it.
   alignas(kApart) Claim reading;
@@ -114,7 +115,7 @@ struct SharedLane {
     acknowledged.store(0);
     delivery.store({});
     window = sent = told = told_window = 0;
-    credit_left = run_offset = run_left = arrivals_begin = arrivals_end = 0;
+    peeked_bytes = credit_left = run_offset = run_left = arrivals_begin = arrivals_end = 0;
     credit_is_due.store(true);
     has_met_overflow.store(false);
     socket.drop();
@@ -137,10 +138,17 @@ struct LaneBoard {
   // Lanes whose next record awaits room in an inbox, or packets from the agent.
   alignas(kApart) SharedSet blocked;
 
-  // The ranks that are pumping as they wait, and whether any has pumped since the last tick.
-  alignas(kApart) SharedSet waiters;
+  // The ranks that pump for all (see LaneWatch), and whether any rank has since the last tick.
+  alignas(kApart) SharedSet helpers;
   Flag was_attended;
-  Flag wants_stand_in;  // the last waiter has gone to sleep
+  Flag wants_stand_in;  // the last helper has gone to sleep
+
+  struct alignas(kApart) Reader {
+    SharedSet sources;  // the lanes that have lately brought this rank packets
+    SharedSet watched;  // those that it is polling now, which other ranks leave to it
+  };
+  std::array<Reader, 64> readers;  // on a larger machine, several ranks share each
+  Reader& reader(std::int32_t index) { return readers[index % readers.size()]; }
 
   bool has_work() const { return ((unsent.load() | unread.load()) & open.load()) != 0; }
   // Returns whether there were any.

@@ -33,17 +33,17 @@ bool LanePump::enter(int slot, Purpose purpose) {
   return memory_.lane(slot).life.load() == held_[slot]->ticket.life;
 }
 
-std::size_t LanePump::write_some() {
-  return serve_one_of(board_.unsent, &SharedLane::socket, &LanePump::write);
+std::size_t LanePump::write_some(std::uint64_t lanes) {
+  return serve_one_of(lanes, &SharedLane::socket, &LanePump::write);
 }
 
-std::size_t LanePump::read_some() {
-  return serve_one_of(board_.unread, &SharedLane::reading, &LanePump::read);
+std::size_t LanePump::read_some(std::uint64_t lanes) {
+  return serve_one_of(lanes, &SharedLane::reading, &LanePump::read);
 }
 
-std::size_t LanePump::serve_one_of(const SharedSet& lanes, Claim SharedLane::*claim,
+std::size_t LanePump::serve_one_of(std::uint64_t lanes, Claim SharedLane::*claim,
                                    std::size_t (LanePump::*serve)(int)) {
-  const std::uint64_t candidates = lanes.load() & held_slots() & ~board_.unusable.load();
+  const std::uint64_t candidates = lanes & held_slots() & ~board_.unusable.load();
   for (std::uint64_t left = std::rotr(candidates, next_slot_); left != 0; left &= left - 1) {
     const int slot = (std::countr_zero(left) + next_slot_) % 64;
     Claim& needed = memory_.lane(slot).*claim;
@@ -137,6 +137,7 @@ std::size_t LanePump::read(int slot) {
   // What a full inbox has left behind comes first.
   const bool has_backlog = whole_arrival(slot, memory_.lane(slot).arrivals_begin).has_value();
   board_.unread.remove(slot);
+  board_.blocked.remove(slot);
   const std::size_t fresh = has_backlog ? 0 : fill_arrivals(slot);
   if (fresh == 0 && !has_backlog) return 0;
   const std::size_t delivered = deliver_arrivals(slot);
@@ -200,6 +201,7 @@ std::size_t LanePump::deliver_arrivals(int slot) {
       // Whoever unblocks it does that first, and then looks at this set.
       board_.blocked.add(slot);
       outcome = on_record(slot, header, record.payload(*bytes));
+      if (outcome != Outcome::kBlocked) board_.blocked.remove(slot);
     }
     if (outcome != Outcome::kDone) break;
     offset += LaneRecord::length_with(*bytes);
@@ -232,7 +234,8 @@ LanePump::Outcome LanePump::on_record(int slot, const PacketHeader& header, Cons
     return Outcome::kUnusable;
   }
   if (header.destination == LaneRecord::kBarrier) {
-    if (wire_.delivered_by_agent(header.source) == header.sequence) {
+    const std::size_t stream = memory_.limits().stream(header.source, held_[slot]->ticket.number);
+    if (wire_.delivered_by_agent(stream) == header.sequence) {
       return note_delivery(slot, LaneRecord::length_with(payload.size()), 0) ? Outcome::kDone
                                                                              : Outcome::kUnusable;
     }
@@ -265,6 +268,7 @@ LanePump::Outcome LanePump::deliver(int slot, const PacketHeader& header, ConstB
     return Outcome::kUnusable;
   }
   if (!wire_.commit_to_inbox(header, payload)) return Outcome::kUnusable;
+  board_.reader(header.destination - first_rank_).sources.add(slot);
   ++packets_delivered_;
   urgent_packets_delivered_ += header.urgency == Urgency::kUrgent;
   return note_delivery(slot, length, 0) ? Outcome::kDone : Outcome::kUnusable;

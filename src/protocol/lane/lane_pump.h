@@ -30,8 +30,8 @@ class LanePump {
   std::uint64_t held_slots() const { return held_slots_.load(); }  // any thread may ask
 
   // Each makes at most one system call that moves bytes, and returns how many it has moved.
-  std::size_t write_some();
-  std::size_t read_some();
+  std::size_t write_some(std::uint64_t lanes);
+  std::size_t read_some(std::uint64_t lanes);
 
   // Shows the visit, and returns whether the lane is still open. Call leave() in either case.
   bool enter(int slot, LaneVisit::Purpose purpose);
@@ -43,7 +43,7 @@ class LanePump {
  private:
   enum class Outcome : std::uint8_t { kDone, kBlocked, kUnusable };
 
-  std::size_t serve_one_of(const SharedSet& lanes, Claim SharedLane::*claim,
+  std::size_t serve_one_of(std::uint64_t lanes, Claim SharedLane::*claim,
                            std::size_t (LanePump::*serve)(int));
   std::size_t write(int slot);
   void choose_records(int slot);

@@ -12,7 +12,7 @@ struct LaneTicket {
   std::int32_t slot = 0;
   NodeId peer = 0;
   std::int32_t number = 0;  // among the lanes to that peer
-  // How many of this rank's packets for that peer the agent has taken from lanes that closed.
+  // How many of this rank's packets the agent has taken from earlier lanes of that name.
   std::uint32_t taken_over = 0;
   std::uint64_t life = 0;  // the value of SharedLane::life while this lane is open
   link::Key sending_key{};
@@ -44,16 +44,15 @@ class LaneWire {
   // These return how many bytes were moved, or nothing if the socket is lost.
   virtual std::optional<std::size_t> write(int slot, ConstBytes first, ConstBytes second) = 0;
   virtual std::optional<std::size_t> read(int slot, Bytes room) = 0;
-  // The lanes on which bytes have arrived since any rank last asked; or for the agent, since it
-  // did.
-  virtual std::uint64_t poll() = 0;
+  // Which of these lanes have bytes to read. The agent is told of each arrival only once.
+  virtual std::uint64_t poll(std::uint64_t lanes) = 0;
 
   // After kReserved, one of the other two follows. A commit fails if the agent has revoked it.
   virtual Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) = 0;
   virtual bool commit_to_inbox(const PacketHeader& header, ConstBytes payload) = 0;
   virtual void withdraw_from_inbox(const PacketHeader& header) = 0;
-  // How many packets from that rank the agent has put into this machine's inboxes. It wraps.
-  virtual std::uint32_t delivered_by_agent(RankId source) const = 0;
+  // How many packets of a LaneLimits::stream() the agent has put into inboxes here. It wraps.
+  virtual std::uint32_t delivered_by_agent(std::size_t stream) const = 0;
   virtual PoolPressure pool_pressure() const = 0;  // the highest of any rank here
   virtual bool job_is_stopped() const = 0;
 

@@ -10,12 +10,12 @@ RankLanes::RankLanes(const JobShape& shape, RankId self, const LaneMemory& memor
     : shape_(shape),
       self_(self),
       node_(shape.node_of(self)),
-      index_(self - shape.first_rank(node_)),
       memory_(memory),
       board_(memory.board()),
       wire_(wire),
       pump_(shape, node_, memory, wire),
-      routes_(shape.nodes) {}
+      watch_(board_, self - shape.first_rank(node_), shape.ranks_on(node_)),
+ routes_(static_cast<std::size_t>(shape.nodes) * memory.limits().most_to_a_peer) {}
 
 // Whether this rank's packets have all been delivered, or are the agents'. A count that is far
 // ahead has been overwritten, and the agent will renew it.
@@ -29,7 +29,8 @@ std::uint64_t RankLanes::forget_lanes_that_are_gone() {
   std::uint64_t gone = 0;
   for (int slot = 0; slot < memory_.limits().slots; ++slot) {
     if (!pump_.find(slot) || !is_gone(slot)) continue;
-    Route& route = routes_[pump_.find(slot)->ticket.peer];
+    const LaneTicket& ticket = pump_.find(slot)->ticket;
+    Route& route = route_by(ticket.peer, ticket.number);
     if (route.slot == slot) route = {route.given_to_agent};
     pump_.remove(slot);
     gone |= SharedSet::bit(slot);
@@ -41,8 +42,7 @@ std::uint64_t RankLanes::forget_lanes_that_are_gone() {
 void RankLanes::add(const LaneTicket& ticket) {
   pump_.add(ticket);
   committed_late_ &= ~SharedSet::bit(ticket.slot);
-  if (ticket.number != index_ % memory_.limits().lanes_between(shape_, node_, ticket.peer)) return;
-  Route& route = routes_[ticket.peer];
+  Route& route = route_by(ticket.peer, ticket.number);
   route = {route.given_to_agent, static_cast<std::int16_t>(ticket.slot)};
 }
 
@@ -94,41 +94,61 @@ void RankLanes::commit(const PacketHeader& header) {
   held.sending.sign(record, reserved_bytes_, reserved_at_);
   const std::uint64_t stamp = LaneMemory::stamp_for(held.ticket.life, reserved_at_);
   record.seal.store(stamp << LaneRecord::kLengthBits | reserved_bytes_);
-  board_.unsent.add(reserved_slot_);
+  // Others learn of a lone record only if its sender does not write it.
+  const bool is_first = std::exchange(committed_to_, committed_to_ | SharedSet::bit(reserved_slot_)) == 0;
+  if (!is_first) board_.unsent.add_all(committed_to_);
   if (memory_.lane(reserved_slot_).life.load() != held.ticket.life) [[unlikely]] {
     SLUICE_MARK("lane: it closed while a rank was filling a record");
     committed_late_ |= SharedSet::bit(reserved_slot_);
   }
   pump_.leave();
-  has_committed_ = true;
 }
 
-bool RankLanes::attend(bool will_stay) {
+// A helper pays if its rank has more to send. The first packet after a wait is more likely to be
+// awaited, and handing it over would take 1 to 2 µs.
+void RankLanes::write_committed() {
+  const std::uint64_t lanes = std::exchange(committed_to_, 0);
+  const bool is_first = has_waited_.load(std::memory_order_relaxed) && XV(W,1);
+  has_waited_.store(false, std::memory_order_relaxed);
+  const bool writes = std::has_single_bit(lanes) && (is_first || XV(W,1) == 2 || board_.helpers.load() == 0);
+  if (!writes || pump_.write_some(lanes) == 0) board_.unsent.add_all(lanes);
+  see_to_unsent();
+}
+
+bool RankLanes::put_off_flush() {
+  board_.unsent.add_all(committed_to_);
+  return board_.agent_ticks.load();
+}
+
+std::optional<std::uint64_t> RankLanes::attend(Caller caller) {
   const std::uint64_t open = board_.open.load();
-  // Others count on a waiter for every lane.
-  if (open == 0 || (open & ~pump_.held_slots()) != 0) return false;
-  if (will_stay) board_.waiters.add(index_);
+  // Others count on a helper for every lane.
+  if (open == 0 || (open & ~pump_.held_slots()) != 0) return std::nullopt;
+  const std::uint64_t lanes = watch_.choose(open & ~board_.blocked.load(), caller != Caller::kPolls);
   if (!board_.was_attended.load()) board_.was_attended.store(true);
-  board_.unread.add_all(wire_.poll());
-  return board_.has_work();
+  // A read that finds nothing costs no more than asking.
+  if (XV(D,1) && caller == Caller::kWaitsAlone && watch_.awaits_only(lanes)) return lanes;
+  const std::uint64_t readable = lanes != 0 ? wire_.poll(lanes) : 0;
+  return readable != 0 || board_.has_work() ? std::optional(readable) : std::nullopt;
 }
 
-std::size_t RankLanes::pump() {
-  const std::size_t written = pump_.write_some();
-  return written > 0 ? written : pump_.read_some();
+std::size_t RankLanes::pump(std::uint64_t readable) {
+  const std::size_t written = pump_.write_some(board_.unsent.load());
+  return written > 0 ? written : pump_.read_some(readable | board_.unread.load());
 }
 
 bool RankLanes::stop_waiting() {
-  if (pump_.held_slots() == 0 || !(board_.waiters.load() & SharedSet::bit(index_))) return false;
-  board_.waiters.remove(index_);
-  return board_.waiters.load() == 0 && board_.has_work();
+  if (pump_.held_slots() == 0) return false;
+  watch_.end_wait();
+  has_waited_.store(true, std::memory_order_relaxed);
+  return board_.helpers.load() == 0 && board_.has_work();
 }
 
 void RankLanes::see_to_unsent() {
   // Other ranks may keep adding to it.
   constexpr int kMostWrites = 64;
-  for (int writes = 0; writes < kMostWrites && board_.waiters.load() == 0; ++writes) {
-    if (pump_.write_some() == 0) break;
+  for (int writes = 0; writes < kMostWrites && board_.helpers.load() == 0; ++writes) {
+    if (pump_.write_some(board_.unsent.load()) == 0) break;
   }
   count_on_others();
 }
@@ -142,7 +162,7 @@ void RankLanes::count_on_others() {
 }
 
 void RankLanes::before_sleep() {
-  if (board_.open.load() == 0 || board_.waiters.load() != 0) return;
+  if (board_.open.load() == 0 || board_.helpers.load() != 0) return;
   board_.was_attended.store(false);
   if (board_.agent_ticks.load() && !board_.wants_stand_in.exchange(true)) wire_.wake_agent();
 }

@@ -1,14 +1,15 @@
 // A rank's part in its machine's lanes: it puts its packets into them, and pumps while it waits.
 //
-// Every finished record must have somebody who will write it. That is a waiter if there is one, and
-// otherwise its sender. The last waiter to leave writes what is left, and one that goes to sleep
-// has the agent stand in. A rank that is stopped does none of this, so whoever leaves work to
-// another also makes sure that the agent is ticking.
+// Every finished record must have somebody who will write it. That is a helper (see LaneWatch) if
+// there is one, and otherwise its sender. The last helper to leave writes what is left, and one that
+// goes to sleep has the agent stand in. A rank that is stopped does none of this, so whoever leaves
+// work to another also makes sure that the agent is ticking.
 //
 // One thread at a time may use it, but for the functions that say otherwise.
 #pragma once
 
 #include "protocol/lane/lane_pump.h"
+#include "protocol/lane/lane_watch.h"
 
 namespace sluice {
 
@@ -36,50 +37,63 @@ class RankLanes {
   void commit(const PacketHeader& header);
   void on_given_to_agent(RankId destination) { ++route_to(destination).given_to_agent; }
   void flush() {
-    if (std::exchange(has_committed_, false)) see_to_unsent();
+    if (committed_to_ != 0) write_committed();
   }
-  // If so, a rank may return to its program without that. The agent's next tick writes the records.
-  bool can_put_off_flush() const { return board_.agent_ticks.load(); }
+  // If this agrees, the rank may return to its program without a flush. A helper writes the records,
+  // or else the agent's next tick.
+  bool put_off_flush();
 
-  // Any thread may call these three at any time. A thread that spins calls attend() again and
-  // again, and pump() if that returns true. It counts as a waiter if `will_stay`, until
-  // stop_waiting(), after which it must call see_to_unsent() if told so.
-  bool attend(bool will_stay);
+  // Any thread may call these three at any time. A thread that spins calls attend() again and again,
+  // and gives pump() the lanes that it returns, unless there is no work at all. A wait ends with
+  // stop_waiting(), after which the thread must call see_to_unsent() if told so.
+  enum class Caller : std::uint8_t {
+    kPolls,
+    kWaits,
+    kWaitsAlone,  // no other thread minds if it pumps in vain
+  };
+  std::optional<std::uint64_t> attend(Caller caller);
   [[nodiscard]] bool stop_waiting();
   void before_sleep();
 
-  std::size_t pump();  // returns the bytes that it has moved
+  std::size_t pump(std::uint64_t readable);  // returns the bytes that it has moved
   void see_to_unsent();
   void on_inbox_room();
 
   std::uint64_t packets_delivered() const { return pump_.packets_delivered(); }
 
  private:
-  struct Route {
+  struct Route {  // of the packets that belong on one lane
     std::uint32_t given_to_agent = 0;  // it wraps
-    std::int16_t slot = -1;            // of the lane on which this rank sends
+    std::int16_t slot = -1;            // while it is open
     bool has_sent_barrier = false;
   };
 
-  Route& route_to(RankId destination) { return routes_[shape_.node_of(destination)]; }
+  Route& route_by(NodeId peer, std::int32_t number) {
+    return routes_[peer * memory_.limits().most_to_a_peer + number];
+  }
+  Route& route_to(RankId destination) {
+    return route_by(shape_.node_of(destination), memory_.limits().lane_for(shape_, self_, destination));
+  }
   bool is_gone(int slot) const;
   Room reserve_in(int slot, std::size_t payload_bytes);
+  void write_committed();
   void count_on_others();
 
   const JobShape& shape_;
   const RankId self_;
   const NodeId node_;
-  const std::int32_t index_;
   const LaneMemory memory_;
   LaneBoard& board_;
   LaneWire& wire_;
   LanePump pump_;
-  std::vector<Route> routes_;  // by machine
+  LaneWatch watch_;
+  std::vector<Route> routes_;
 
   int reserved_slot_ = 0;
   std::uint64_t reserved_at_ = 0;
   std::size_t reserved_bytes_ = 0;
-  bool has_committed_ = false;
+  std::uint64_t committed_to_ = 0;  // since the last flush
+  std::atomic<bool> has_waited_ = false;  // likewise
   std::uint64_t committed_late_ = 0;  // the slots in which it finished a record after their closing
 };
 

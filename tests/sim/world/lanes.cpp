@@ -30,8 +30,8 @@ bool ModelWire::commit_to_inbox(const PacketHeader& header, ConstBytes payload) 
   return true;
 }
 
-std::uint32_t ModelWire::delivered_by_agent(RankId source) const {
-  return host().lanes().count_from_agent(source);
+std::uint32_t ModelWire::delivered_by_agent(std::size_t stream) const {
+  return host().lanes().count_from_agent(stream);
 }
 
 PoolPressure ModelWire::pool_pressure() const { return host().pool_pressure(); }
@@ -50,18 +50,26 @@ HostLanes::HostLanes(World& world, NodeId node)
       blocks_(LaneMemory::bytes_for(limits_) / sizeof(Block) + 1),
       memory_(limits_, blocks_.front().bytes.data()),
       connections_(limits_.slots),
-      delivered_by_agent_(world.scenario.job.shape.ranks) {}
+      delivered_by_agent_(limits_.streams(world.scenario.job.shape)) {}
 
 void HostLanes::on_socket_event(ConnectionId connection) {
   const auto slot = std::ranges::find(connections_, connection) - connections_.begin();
   own_events_ |= SharedSet::bit(static_cast<int>(slot));
-  ranks_events_ |= SharedSet::bit(static_cast<int>(slot));
   if (is_watching_) host().wake();
   stir_spinners();
 }
 
+std::uint64_t HostLanes::readable(std::uint64_t lanes) const {
+  for (std::uint64_t left = lanes; left != 0; left &= left - 1) {
+    const int slot = std::countr_zero(left);
+    if (!world().network.is_readable(connections_[slot])) lanes &= ~SharedSet::bit(slot);
+  }
+  return lanes;
+}
+
 void HostLanes::stir_spinners() {
-  if (ranks_events_ == 0 && !memory_.board().has_work()) return;
+  const LaneBoard& board = memory_.board();
+  if (!board.has_work() && readable(board.open.load() & ~board.blocked.load()) == 0) return;
   for (const RankId id : host().ranks()) world().ranks[id].remote().stir();
 }
 

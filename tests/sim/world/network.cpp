@@ -425,6 +425,10 @@ void Network::give_to_lanes(ConnectionId id) {
 }
 
 // What a split read leaves behind stands for bytes that arrive just after it.
+bool Network::is_readable(ConnectionId id) const {
+  return !sockets_[id].readable.empty() || sockets_[id].ended;
+}
+
 std::optional<std::size_t> Network::read_from_lane(ConnectionId id, Bytes room) {
   const std::optional<std::size_t> bytes = read_as_rank(id, {&room, 1});
   if (bytes < room.size() && !sockets_[id].readable.empty()) raise(id, nullptr);

@@ -36,6 +36,7 @@ class Network {
   SocketQueue socket_queue(ConnectionId id);
   // The same for a lane, whose events go to its machine's HostLanes.
   void give_to_lanes(ConnectionId id);
+  bool is_readable(ConnectionId id) const;  // or has ended
   std::optional<std::size_t> read_from_lane(ConnectionId id, Bytes room);
   std::optional<std::size_t> write_to_lane(ConnectionId id, ConstBytes credit, ConstBytes records);
   // The pairs of machines, from and to, between which data is in flight that a rank wrote before

@@ -73,14 +73,22 @@ bool RemotePath::spin() {
     spins_until_ = world().timeline.now() + length;
     rank().set_spin_timer(length);
   }
-  if (!lanes_.attend(true) || lanes_.pump() == 0) return false;
-  host().lanes().stir_spinners();
-  return true;
+  // Enough for a sweep. The rank becomes a helper in its first spin, or else in its second.
+  const unsigned looks = random_.between(LaneWatch::kLooksPerSweep, 2 * LaneWatch::kLooksPerSweep);
+  const auto caller = random_.one_of({RankLanes::Caller::kWaits, RankLanes::Caller::kWaitsAlone});
+  for (unsigned look = 0; look < looks; ++look) {
+    const std::optional<std::uint64_t> readable = lanes_.attend(caller);
+    if (!readable || lanes_.pump(*readable) == 0) continue;
+    host().lanes().stir_spinners();
+    return true;
+  }
+  return false;
 }
 
 bool RemotePath::pump_once() {
-  if (!lanes_.attend(false)) return false;
-  const bool has_moved = lanes_.pump() > 0;
+  const std::optional<std::uint64_t> readable = lanes_.attend(RankLanes::Caller::kPolls);
+  if (!readable) return false;
+  const bool has_moved = lanes_.pump(*readable) > 0;
   lanes_.see_to_unsent();
   host().lanes().stir_spinners();
   return has_moved;
@@ -116,8 +124,8 @@ std::optional<std::size_t> RemotePath::read(int slot, Bytes room) {
   return bytes;
 }
 
-std::uint64_t RemotePath::poll() {
-  const std::uint64_t events = host().lanes().take_ranks_events();
+std::uint64_t RemotePath::poll(std::uint64_t lanes) {
+  const std::uint64_t events = host().lanes().readable(lanes);
   perhaps_freeze();
   return events;
 }

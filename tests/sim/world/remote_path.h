@@ -43,7 +43,7 @@ class RemotePath final : private ModelWire {
  private:
   std::optional<std::size_t> write(int slot, ConstBytes credit, ConstBytes records) override;
   std::optional<std::size_t> read(int slot, Bytes room) override;
-  std::uint64_t poll() override;
+  std::uint64_t poll(std::uint64_t lanes) override;
   Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) override;
   bool commit_to_inbox(const PacketHeader& header, ConstBytes payload) override;
   void show(LaneVisit visit) override;

@@ -17,7 +17,7 @@ void StandIn::advance(Time now) {
   if (pump_.held_slots() == 0 && !ticks_) return;
   const bool was_ticking = ticks_;
   const bool is_tick = ticks_ && now >= next_tick_;
-  const bool is_alone = board_.waiters.load() == 0;
+  const bool is_alone = !has_waiting_rank();
   ticks_ = ranks_are_pumping(is_tick, now);
   if (board_.agent_ticks.load() != ticks_) board_.agent_ticks.store(ticks_);
   if (ticks_ != was_ticking) sockets_.watch(!ticks_);
@@ -43,11 +43,17 @@ void StandIn::advance(Time now) {
   }
 }
 
+bool StandIn::has_waiting_rank() const {
+  const auto watches = [](const LaneBoard::Reader& reader) { return reader.watched.load() != 0; };
+  return board_.helpers.load() != 0 || std::ranges::any_of(board_.readers, watches);
+}
+
 bool StandIn::ranks_are_pumping(bool is_tick, Time now) {
   const bool is_wanted = board_.wants_stand_in.load() && board_.wants_stand_in.exchange(false);
   if (ticks_ && !is_tick && !is_wanted) return true;
-  // A waiter that is alive adds itself again at once, and one that is stopped does not.
-  board_.waiters.store(0);
+  // A waiting rank that is alive shows itself again at once, and one that is stopped does not.
+  board_.helpers.store(0);
+  for (LaneBoard::Reader& reader : board_.readers) reader.watched.store(0);
   if (board_.was_attended.load() && board_.was_attended.exchange(false)) {
     attended_at_ = now;
     return true;
@@ -60,12 +66,12 @@ bool StandIn::ranks_are_pumping(bool is_tick, Time now) {
 }
 
 std::size_t StandIn::pump() {
-  board_.unread.add_all(wire_.poll());
+  board_.unread.add_all(wire_.poll(pump_.held_slots()));
   std::size_t bytes = 0;
   while (bytes < kBytesPerTurn) {
-    const std::size_t moved = pump_.write_some() + pump_.read_some();
+    const std::size_t moved = pump_.write_some(board_.unsent.load()) + pump_.read_some(board_.unread.load());
     bytes += moved;
-    if (moved == 0 || (ticks_ && board_.waiters.load() != 0)) break;
+    if (moved == 0 || (ticks_ && has_waiting_rank())) break;
   }
   return bytes;
 }

@@ -32,6 +32,7 @@ class StandIn {
   Time deadline() const { return deadline_; }
 
  private:
+  bool has_waiting_rank() const;
   bool ranks_are_pumping(bool is_tick, Time now);
   std::size_t pump();
   bool was_awaited(std::size_t bytes_moved);

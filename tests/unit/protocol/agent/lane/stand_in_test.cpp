@@ -55,13 +55,13 @@ class StandingIn : public testing::Test, LaneWire, LaneSockets {
     std::ranges::copy(arrivals_, room.begin());
     return std::exchange(arrivals_, {}).size();
   }
-  std::uint64_t poll() override { return arrivals_.empty() ? 0 : 1; }
+  std::uint64_t poll(std::uint64_t) override { return arrivals_.empty() ? 0 : 1; }
   Intake reserve_in_inbox(int, const PacketHeader&, std::size_t) override {
     return Intake::kReserved;
   }
   bool commit_to_inbox(const PacketHeader&, ConstBytes) override { return ++delivered_ > 0; }
   void withdraw_from_inbox(const PacketHeader&) override {}
-  std::uint32_t delivered_by_agent(RankId) const override { return 0; }
+  std::uint32_t delivered_by_agent(std::size_t) const override { return 0; }
   PoolPressure pool_pressure() const override { return PoolPressure::kLow; }
   bool job_is_stopped() const override { return false; }
   void show(LaneVisit) override {}

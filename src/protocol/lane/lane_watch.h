@@ -1,0 +1,52 @@
+// Decides which lanes a waiting rank asks the kernel about.
+//
+// Ranks that all poll all sockets fight over the kernel's cache lines, and take each other's
+// packets, which doubles the time of a small exchange. So a rank *watches* the lanes that have
+// lately brought it packets, and only now and then *sweeps* some of those that nobody watches. If
+// its wait goes on, it becomes a *helper*, which sweeps at every look and writes for other ranks.
+// See journal/small-exchanges.md.
+//
+// All that it keeps are hints, so any thread of the rank may use it at any time.
+#pragma once
+
+#include "protocol/lane/lane_memory.h"
+
+namespace sluice {
+
+class LaneWatch {
+ public:
+  // A look takes about 0.3 µs, so an answer from another machine usually comes within these.
+  static constexpr unsigned kLooksBeforeHelping = 48;
+  static constexpr unsigned kLooksPerSweep = 32;
+  static constexpr int kLanesPerSweep = 8;
+  // A lane that has brought nothing in this many waits, or at most twice as many, is forgotten.
+  static constexpr unsigned kWaitsRemembered = 32;
+
+  // `index` is the rank's, among the `ranks` of its machine.
+  LaneWatch(LaneBoard& board, std::int32_t index, std::int32_t ranks);
+
+  // Which of these lanes to look at now. A rank that only polls between pieces of its own work
+  // does not `stay`, and so nobody counts on it.
+  std::uint64_t choose(std::uint64_t lanes, bool stays);
+  void end_wait();
+  // Whether its wait is still short, and this is the one lane that it watches.
+  bool awaits_only(std::uint64_t lanes) const {
+    return std::has_single_bit(lanes) && own_.watched.load() == lanes && !is_helper();
+  }
+
+ private:
+  bool is_helper() const { return looks_.load(std::memory_order_relaxed) > XV(H,kLooksBeforeHelping); }
+  std::uint64_t sweep(std::uint64_t lanes);
+
+  LaneBoard& board_;
+  const std::int32_t index_;
+  const std::span<LaneBoard::Reader> readers_;
+  LaneBoard::Reader& own_;
+  SharedSet earlier_sources_{};
+  std::atomic<unsigned> looks_ = 0;  // in this wait
+  std::atomic<unsigned> polls_ = 0;
+  std::atomic<unsigned> waits_ = 0;
+  std::atomic<int> next_in_sweep_ = 0;
+};
+
+}  // namespace sluice
