@@ -39,9 +39,7 @@ bool SharedRanks::deliver(const PacketHeader& header, ConstBytes payload) {
   if (!room) return false;
   if (!payload.empty()) std::memcpy(room->payload.data(), payload.data(), payload.size());
   const auto [urgency, packets] = shm::PacketRing::commit(*room, header);
-  if (const auto counts = segment_.delivered_by_agent(); !counts.empty()) {
- ++counts[segment_.facts().lanes.stream_of(segment_.facts().job.shape, header)];
-}
+  if (const auto counts = segment_.delivered_by_agent(); !counts.empty()) ++counts[header.source];
 
   shm::PacketRing::Wakeup& owed = owed_wakeups_[index];
   if (owed.packets == 0) receivers_.push_back(index);

@@ -60,7 +60,7 @@ void LaneAccess::shut_down() {
 }
 
 bool LaneAccess::check_descriptors() {
-  if (XV(C,1) && !line_.is_intact()) can_poll_.store(false);
+  if (!line_.is_intact()) can_poll_.store(false);
   return can_poll();
 }
 

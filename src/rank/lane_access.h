@@ -29,6 +29,7 @@ class LaneAccess final : public shm::SharedLaneWire {
  private:
   int socket_of(int slot) const override { return sockets_[slot].get(); }
   std::uint64_t poll(std::uint64_t lanes) override;
+  bool polls_until_empty() const override { return true; }
   void show_writing_to(const shm::PacketRing* ring) override { attachment_.show_writing_to(ring); }
   void show(LaneVisit visit) override;
   void wake_agent() override { attachment_.tell_agent(); }

@@ -25,8 +25,8 @@ struct Offsets {
   explicit Offsets(const MachineFacts& facts) {
     const auto ranks = static_cast<std::size_t>(facts.job.shape.ranks_on(facts.node));
     delivered = recoveries + ranks * sizeof(std::uint32_t);
-    streams = facts.lanes.slots > 0 ? facts.lanes.streams(facts.job.shape) : 0;
-    machine = os::whole_pages(delivered + streams * sizeof(std::uint32_t));
+    sources = facts.lanes.slots > 0 ? facts.job.shape.ranks : 0;
+    machine = os::whole_pages(delivered + sources * sizeof(std::uint32_t));
     boards = machine + sizeof(MachineBoard);
     waiter_words = ranks / 64 + 1;
     waiters = boards + ranks * sizeof(RankBoard);
@@ -40,7 +40,7 @@ struct Offsets {
 
   std::size_t recoveries = sizeof(AgentBoard);
   std::size_t delivered;
-  std::size_t streams;
+  std::size_t sources;
   std::size_t machine;
   std::size_t boards;
   std::size_t waiter_words;
@@ -102,7 +102,7 @@ Segment::Segment(int fd) : memory_(os::Mapping::shared(fd)) {
   filling_bytes_ = std::min<std::uint64_t>(ring_bytes_ / 4, facts().job.pool_bytes / 16);
   recoveries_ = reinterpret_cast<std::atomic<std::uint32_t>*>(start + offsets.recoveries);
   delivered_by_agent_ = {reinterpret_cast<std::atomic<std::uint32_t>*>(start + offsets.delivered),
-                         offsets.streams};
+                         offsets.sources};
   lane_board_ = reinterpret_cast<LaneBoard*>(start + offsets.lanes);
   machine_ = reinterpret_cast<MachineBoard*>(start + offsets.machine);
   boards_ = reinterpret_cast<RankBoard*>(start + offsets.boards);

@@ -312,7 +312,7 @@ class Segment {
   // How many of the recoveries that a rank has asked for are over. Only the agent writes it, and
   // then calls demand_attention().
   std::atomic<std::uint32_t>& recoveries_of(std::int32_t index) const { return recoveries_[index]; }
-  // By stream; see LaneWire::delivered_by_agent(). Only the agent writes them. Empty without lanes.
+  // By source; see LaneWire::delivered_by_agent(). Only the agent writes them. Empty without lanes.
   std::span<std::atomic<std::uint32_t>> delivered_by_agent() const { return delivered_by_agent_; }
   LaneMemory lanes() const { return {facts().lanes, reinterpret_cast<std::byte*>(lane_board_)}; }
   // Empty unless the ranks spin.

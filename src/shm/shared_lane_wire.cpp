@@ -1,8 +1,21 @@
 #include "shm/shared_lane_wire.h"
 
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 namespace sluice::shm {
+namespace {
+
+std::optional<std::size_t> receive(int socket, Bytes first, Bytes second, int flags) {
+  iovec pieces[] = {{first.data(), first.size()}, {second.data(), second.size()}};
+  msghdr message{.msg_iov = pieces, .msg_iovlen = std::size(pieces)};
+  const ssize_t bytes = first.empty() && XV(T,0) ? recv(socket, second.data(), second.size(), MSG_DONTWAIT | flags) : recvmsg(socket, &message, MSG_DONTWAIT | flags);
+  if (bytes == 0 || (bytes < 0 && errno != EAGAIN)) return std::nullopt;
+  return std::max<ssize_t>(bytes, 0);
+}
+
+}  // namespace
 
 std::optional<std::size_t> SharedLaneWire::write(int slot, ConstBytes first, ConstBytes second) {
   iovec pieces[] = {{const_cast<std::byte*>(first.data()), first.size()},
@@ -14,33 +27,36 @@ std::optional<std::size_t> SharedLaneWire::write(int slot, ConstBytes first, Con
                        .msg_namelen = sizeof nowhere,
                        .msg_iov = pieces,
                        .msg_iovlen = std::size(pieces)};
-  if (XV(PK,1) == 1) segment_.lanes().lane(slot).peeks.store(false, std::memory_order_relaxed);
-  constexpr int kFlags = MSG_DONTWAIT | MSG_NOSIGNAL;
-  const ssize_t bytes = first.empty() && XV(T,1) ? sendto(socket_of(slot), second.data(), second.size(), kFlags, (sockaddr*)&nowhere, sizeof nowhere) : sendmsg(socket_of(slot), &message, kFlags);
+  segment_.lanes().lane(slot).is_unanswered.store(false, std::memory_order_relaxed);
+  const ssize_t bytes = sendmsg(socket_of(slot), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
   if (bytes < 0 && errno != EAGAIN) return std::nullopt;
   return std::max<ssize_t>(bytes, 0);
 }
 
+// Where no answer carries TCP's acknowledgement, a read that empties the socket sends one, and takes
+// 2 µs longer. So there a rank only peeks. The socket stays readable, and the bytes are discarded by
+// the first look that finds nothing else to do. A sender that needs the acknowledgement gets it then.
 std::optional<std::size_t> SharedLaneWire::read(int slot, Bytes room) {
+  constexpr std::size_t kLongestWorthAPeek = 8 * kKiB;  // TCP acknowledges more than that anyway
   SharedLane& lane = segment_.lanes().lane(slot);
-  std::array<std::byte, 2 * kKiB> again;
   const auto discard = [&] {
-    const ssize_t bytes = std::exchange(lane.peeked_bytes, 0);
-    return recv(socket_of(slot), nullptr, bytes, MSG_DONTWAIT | MSG_TRUNC) == bytes;
+    // With MSG_TRUNC, TCP never touches the buffer, but a sanitizer's recv() would check it.
+    const long bytes = std::exchange(lane.peeked_bytes, 0);
+    return syscall(SYS_recvfrom, socket_of(slot), nullptr, bytes, MSG_DONTWAIT | MSG_TRUNC, nullptr, nullptr) == bytes;
   };
+  std::array<std::byte, 2 * kKiB> again;
   if (lane.peeked_bytes > again.size() && !discard()) return std::nullopt;
-  const std::size_t seen = std::min<std::size_t>(lane.peeked_bytes, again.size());
-  const bool peeks = lane.peeks.load() && XV(PK,1);
-  iovec pieces[] = {{again.data(), seen}, {room.data(), room.size()}};
-  msghdr message{.msg_iov = pieces, .msg_iovlen = 2};
-  const int flags = MSG_DONTWAIT | (peeks ? MSG_PEEK : 0);
-  const ssize_t bytes = seen ? recvmsg(socket_of(slot), &message, flags) : recv(socket_of(slot), room.data(), room.size(), flags);
-  if (bytes == 0 || (bytes < 0 && errno != EAGAIN)) return std::nullopt;
-  if (bytes < 0) return 0;
-  const std::size_t fresh = bytes - seen;
-  lane.peeked_bytes = peeks ? bytes : 0;
-  if (fresh == 0 && peeks && !discard()) return std::nullopt;
-  if (fresh > 0) lane.peeks.store(fresh < 20 * kKiB, std::memory_order_relaxed);
+  const Bytes seen = Bytes(again).first(std::min<std::size_t>(lane.peeked_bytes, again.size()));
+  const bool peeks = polls_until_empty() && lane.is_unanswered.load() && XV(PK,1);
+  const std::optional<std::size_t> bytes = receive(socket_of(slot), seen, room, peeks ? MSG_PEEK : 0);
+  if (!bytes || *bytes < seen.size()) return std::nullopt;
+  lane.peeked_bytes = peeks ? *bytes : 0;
+  const std::size_t fresh = *bytes - seen.size();
+  if (fresh > 0) {
+    lane.is_unanswered.store(fresh <= kLongestWorthAPeek, std::memory_order_relaxed);
+  } else if (lane.peeked_bytes > 0 && !discard()) {
+    return std::nullopt;
+  }
   return fresh;
 }
 

@@ -15,8 +15,8 @@ class SharedLaneWire : public LaneWire {
   Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) final;
   bool commit_to_inbox(const PacketHeader& header, ConstBytes payload) final;
   void withdraw_from_inbox(const PacketHeader& header) final;
-  std::uint32_t delivered_by_agent(std::size_t stream) const final {
-    return segment_.delivered_by_agent()[stream].load();
+  std::uint32_t delivered_by_agent(RankId source) const final {
+    return segment_.delivered_by_agent()[source].load();
   }
   PoolPressure pool_pressure() const final { return segment_.highest_pool_pressure(); }
   bool job_is_stopped() const final { return segment_.agent().is_stopped(); }
@@ -24,6 +24,8 @@ class SharedLaneWire : public LaneWire {
 
  protected:
   virtual int socket_of(int slot) const = 0;
+  // Whether poll() goes on naming a lane for as long as its socket has bytes.
+  virtual bool polls_until_empty() const { return false; }
   // See RankBoard::writes_to.
   virtual void show_writing_to(const PacketRing* /*ring*/) {}
   const Segment& segment() const { return segment_; }

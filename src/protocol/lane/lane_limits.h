@@ -13,6 +13,7 @@ namespace sluice {
 inline constexpr std::int32_t kMostLanes = 64;
 inline constexpr std::int32_t kMostLanesToAPeer = 16;
 
+inline int early() { return XV(O,4); }
 inline int most() { return XV(L,16); }
 struct LaneLimits {
   std::int32_t slots = 0;                 // the lanes that this machine can have at a time
@@ -36,27 +37,11 @@ struct LaneLimits {
   Duration settled_after = std::chrono::seconds(1);
   std::int32_t most_to_a_peer = 4;  // the same on all machines
 
-  // How many lanes two machines may share. Ranks that use the same one must take turns at it.
+  // How many lanes two machines may share. A rank always sends on the same one, which keeps its
+  // order: its index on its machine, modulo this. Ranks that share one must take turns to write.
   std::int32_t lanes_between(const JobShape& shape, NodeId one, NodeId other) const {
     return std::min({most_to_a_peer, shape.ranks_on(one), shape.ranks_on(other)});
   }
-
-  // The number of the lane for all packets between two ranks of different machines. It is the same
-  // both ways, so that an answer carries TCP's acknowledgement. The weights give each pair a lane of
-  // its own if partners are at a fixed distance, as in a grid, and spread a collector's senders.
-  std::int32_t lane_for(const JobShape& shape, RankId one, RankId other) const {
-    const auto [lower, higher] = std::minmax(one, other);
-    if (!XV(PAIR,1)) return one % lanes_between(shape, shape.node_of(one), shape.node_of(other));
-    return (2 * higher - lower) % lanes_between(shape, shape.node_of(one), shape.node_of(other));
-  }
-  // Numbers the *streams* that reach a machine: the packets of one rank that belong on one lane.
-  std::size_t stream(RankId source, std::int32_t lane) const {
-    return static_cast<std::size_t>(source) * most_to_a_peer + lane;
-  }
-  std::size_t stream_of(const JobShape& shape, const PacketHeader& packet) const {
-    return stream(packet.source, lane_for(shape, packet.source, packet.destination));
-  }
-  std::size_t streams(const JobShape& shape) const { return stream(shape.ranks, 0); }
 
   // What is on its way when a pool overflows is sent in vain.
   std::uint64_t window_under(PoolPressure pressure) const {
@@ -73,6 +58,7 @@ struct LaneLimits {
     limits.most_to_a_peer = std::clamp<int>(share, limits.most_to_a_peer, most());
     const std::int32_t width = limits.lanes_between(job.shape, self, self);
     limits.slots = std::min(peers * width, std::clamp(kPeers * width, 16, kMostSlots));
+    if (limits.slots == peers * width) limits.messages_to_open = early();  // none can take another's slot
     limits.window_bytes =
         std::clamp<std::uint64_t>(job.pool_bytes / 128, 32 * kKiB, limits.window_bytes);
     return limits;

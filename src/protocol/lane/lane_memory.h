@@ -98,8 +98,10 @@ struct SharedLane {
   std::uint32_t run_offset;
   std::uint32_t run_left;
   Flag credit_is_due;  // however little has been delivered; the agent sets it
+  // See SharedLaneWire::read().
+  Flag is_unanswered;          // the last read was short, and no write has followed it
+  std::uint32_t peeked_bytes;  // have been read, but are still in the socket
   LaneRecord credit;
-  std::uint32_t peeked_bytes; Flag peeks;
 
   // For the buffer of arrivals, whose first record is at delivered(), and for the words below it.
   alignas(kApart) Claim reading;
@@ -135,6 +137,10 @@ struct LaneBoard {
   SharedSet unread;
   SharedSet unusable;  // the agent is to close these
 
+  // Lanes whose senders may have more to add, and will then write them. Only helpers and the agent
+  // take these over, since another rank's own messages would wait for it.
+  alignas(kApart) SharedSet offered;
+
   // Lanes whose next record awaits room in an inbox, or packets from the agent.
   alignas(kApart) SharedSet blocked;
 
@@ -151,6 +157,7 @@ struct LaneBoard {
   Reader& reader(std::int32_t index) { return readers[index % readers.size()]; }
 
   bool has_work() const { return ((unsent.load() | unread.load()) & open.load()) != 0; }
+  void accept_offers() { unsent.add_all(offered.take_all()); }
   // Returns whether there were any.
   bool retry_blocked() {
     const std::uint64_t lanes = blocked.take_all();

@@ -70,6 +70,7 @@ std::size_t LanePump::give_up(int slot) {
 std::size_t LanePump::write(int slot) {
   SharedLane& lane = memory_.lane(slot);
   board_.unsent.remove(slot);
+  board_.offered.remove(slot);
   // The agent stops the job and then looks at the claim, so its drain cannot miss a write. Credit
   // goes on during a stop, since the far end's drain is waiting for it.
   const bool is_stopped = wire_.job_is_stopped();
@@ -234,8 +235,7 @@ LanePump::Outcome LanePump::on_record(int slot, const PacketHeader& header, Cons
     return Outcome::kUnusable;
   }
   if (header.destination == LaneRecord::kBarrier) {
-    const std::size_t stream = memory_.limits().stream(header.source, held_[slot]->ticket.number);
-    if (wire_.delivered_by_agent(stream) == header.sequence) {
+    if (wire_.delivered_by_agent(header.source) == header.sequence) {
       return note_delivery(slot, LaneRecord::length_with(payload.size()), 0) ? Outcome::kDone
                                                                              : Outcome::kUnusable;
     }

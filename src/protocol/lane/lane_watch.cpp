@@ -20,13 +20,13 @@ LaneWatch::LaneWatch(LaneBoard& board, std::int32_t index, std::int32_t ranks)
 
 std::uint64_t LaneWatch::choose(std::uint64_t lanes, bool stays) {
   const std::uint64_t watched = (own_.sources.load() | earlier_sources_.load()) & lanes;
-  const bool sweep_is_due = count_up(stays ? looks_ : polls_) % XV(S,kLooksPerSweep) == 0;
+  const bool sweep_is_due = count_up(stays ? looks_ : polls_) % kLooksBeforeHelping == 0;
   const bool helps = stays && is_helper();
-  const bool is_busy = std::popcount(watched) > XV(M,64);
-  if (stays) own_.watched.store(is_busy ? 0 : watched);
-  if (is_busy && XV(N,0) && stays && !helps && board_.helpers.load() != 0) return 0;
+  const bool keeps = std::popcount(watched) <= XV(M,kMostLanesKept);
+  if (stays) own_.watched.store(keeps ? watched : 0);
+  if (!keeps && XV(N,0) && stays && board_.helpers.load() & ~SharedSet::bit(index_) && looks_ < 400) return 0;
   if (helps) board_.helpers.add(index_);
-  return helps || sweep_is_due || (watched == 0 && (!stays || XV(Z,1))) ? watched | sweep(lanes & ~watched) : watched;
+  return helps || sweep_is_due || watched == 0 ? watched | sweep(lanes & ~watched) : watched;
 }
 
 std::uint64_t LaneWatch::sweep(std::uint64_t lanes) {

@@ -1,9 +1,9 @@
 // Decides which lanes a waiting rank asks the kernel about.
 //
 // Ranks that all poll all sockets fight over the kernel's cache lines, and take each other's
-// packets, which doubles the time of a small exchange. So a rank *watches* the lanes that have
-// lately brought it packets, and only now and then *sweeps* some of those that nobody watches. If
-// its wait goes on, it becomes a *helper*, which sweeps at every look and writes for other ranks.
+// packets, which doubles the time of a small exchange. So a rank *watches* only the lanes that have
+// lately brought it packets. If its wait goes on, it becomes a *helper*. It then also *sweeps* the
+// lanes that nobody watches, a few at each look, and writes for other ranks.
 // See journal/small-exchanges.md.
 //
 // All that it keeps are hints, so any thread of the rank may use it at any time.
@@ -15,10 +15,11 @@ namespace sluice {
 
 class LaneWatch {
  public:
-  // A look takes about 0.3 µs, so an answer from another machine usually comes within these.
-  static constexpr unsigned kLooksBeforeHelping = 48;
-  static constexpr unsigned kLooksPerSweep = 32;
+  // These take about 5 µs. A rank that only polls sweeps once in as many.
+  static constexpr unsigned kLooksBeforeHelping = 16;
   static constexpr int kLanesPerSweep = 8;
+  // A rank with more sources than this is glad if others read them.
+  static constexpr int kMostLanesKept = 2;
   // A lane that has brought nothing in this many waits, or at most twice as many, is forgotten.
   static constexpr unsigned kWaitsRemembered = 32;
 
@@ -33,9 +34,9 @@ class LaneWatch {
   bool awaits_only(std::uint64_t lanes) const {
     return std::has_single_bit(lanes) && own_.watched.load() == lanes && !is_helper();
   }
+  bool is_helper() const { return looks_.load(std::memory_order_relaxed) > XV(H,kLooksBeforeHelping); }
 
  private:
-  bool is_helper() const { return looks_.load(std::memory_order_relaxed) > XV(H,kLooksBeforeHelping); }
   std::uint64_t sweep(std::uint64_t lanes);
 
   LaneBoard& board_;

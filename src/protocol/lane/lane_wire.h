@@ -51,8 +51,8 @@ class LaneWire {
   virtual Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) = 0;
   virtual bool commit_to_inbox(const PacketHeader& header, ConstBytes payload) = 0;
   virtual void withdraw_from_inbox(const PacketHeader& header) = 0;
-  // How many packets of a LaneLimits::stream() the agent has put into inboxes here. It wraps.
-  virtual std::uint32_t delivered_by_agent(std::size_t stream) const = 0;
+  // How many packets from that rank the agent has put into this machine's inboxes. It wraps.
+  virtual std::uint32_t delivered_by_agent(RankId source) const = 0;
   virtual PoolPressure pool_pressure() const = 0;  // the highest of any rank here
   virtual bool job_is_stopped() const = 0;
 

@@ -10,12 +10,13 @@ RankLanes::RankLanes(const JobShape& shape, RankId self, const LaneMemory& memor
     : shape_(shape),
       self_(self),
       node_(shape.node_of(self)),
+      index_(self - shape.first_rank(node_)),
       memory_(memory),
       board_(memory.board()),
       wire_(wire),
       pump_(shape, node_, memory, wire),
-      watch_(board_, self - shape.first_rank(node_), shape.ranks_on(node_)),
- routes_(static_cast<std::size_t>(shape.nodes) * memory.limits().most_to_a_peer) {}
+      watch_(board_, index_, shape.ranks_on(node_)),
+      routes_(shape.nodes) {}
 
 // Whether this rank's packets have all been delivered, or are the agents'. A count that is far
 // ahead has been overwritten, and the agent will renew it.
@@ -29,8 +30,7 @@ std::uint64_t RankLanes::forget_lanes_that_are_gone() {
   std::uint64_t gone = 0;
   for (int slot = 0; slot < memory_.limits().slots; ++slot) {
     if (!pump_.find(slot) || !is_gone(slot)) continue;
-    const LaneTicket& ticket = pump_.find(slot)->ticket;
-    Route& route = route_by(ticket.peer, ticket.number);
+    Route& route = routes_[pump_.find(slot)->ticket.peer];
     if (route.slot == slot) route = {route.given_to_agent};
     pump_.remove(slot);
     gone |= SharedSet::bit(slot);
@@ -42,7 +42,8 @@ std::uint64_t RankLanes::forget_lanes_that_are_gone() {
 void RankLanes::add(const LaneTicket& ticket) {
   pump_.add(ticket);
   committed_late_ &= ~SharedSet::bit(ticket.slot);
-  Route& route = route_by(ticket.peer, ticket.number);
+  if (ticket.number != index_ % memory_.limits().lanes_between(shape_, node_, ticket.peer)) return;
+  Route& route = routes_[ticket.peer];
   route = {route.given_to_agent, static_cast<std::int16_t>(ticket.slot)};
 }
 
@@ -96,7 +97,7 @@ void RankLanes::commit(const PacketHeader& header) {
   record.seal.store(stamp << LaneRecord::kLengthBits | reserved_bytes_);
   // Others learn of a lone record only if its sender does not write it.
   const bool is_first = std::exchange(committed_to_, committed_to_ | SharedSet::bit(reserved_slot_)) == 0;
-  if (!is_first) board_.unsent.add_all(committed_to_);
+  if (!is_first) board_.offered.add_all(committed_to_);
   if (memory_.lane(reserved_slot_).life.load() != held.ticket.life) [[unlikely]] {
     SLUICE_MARK("lane: it closed while a rank was filling a record");
     committed_late_ |= SharedSet::bit(reserved_slot_);
@@ -110,13 +111,13 @@ void RankLanes::write_committed() {
   const std::uint64_t lanes = std::exchange(committed_to_, 0);
   const bool is_first = has_waited_.load(std::memory_order_relaxed) && XV(W,1);
   has_waited_.store(false, std::memory_order_relaxed);
-  const bool writes = std::has_single_bit(lanes) && (is_first || XV(W,1) == 2 || board_.helpers.load() == 0);
+  const bool writes = std::has_single_bit(lanes) && (is_first || board_.helpers.load() == 0);
   if (!writes || pump_.write_some(lanes) == 0) board_.unsent.add_all(lanes);
   see_to_unsent();
 }
 
 bool RankLanes::put_off_flush() {
-  board_.unsent.add_all(committed_to_);
+  board_.offered.add_all(committed_to_);
   return board_.agent_ticks.load();
 }
 
@@ -126,15 +127,23 @@ std::optional<std::uint64_t> RankLanes::attend(Caller caller) {
   if (open == 0 || (open & ~pump_.held_slots()) != 0) return std::nullopt;
   const std::uint64_t lanes = watch_.choose(open & ~board_.blocked.load(), caller != Caller::kPolls);
   if (!board_.was_attended.load()) board_.was_attended.store(true);
+  if (watch_.is_helper() || caller == Caller::kPolls) board_.accept_offers();
   // A read that finds nothing costs no more than asking.
-  if (XV(D,1) && caller == Caller::kWaitsAlone && watch_.awaits_only(lanes)) return lanes;
+  if (caller == Caller::kWaitsAlone && watch_.awaits_only(lanes)) return lanes;
   const std::uint64_t readable = lanes != 0 ? wire_.poll(lanes) : 0;
   return readable != 0 || board_.has_work() ? std::optional(readable) : std::nullopt;
 }
 
 std::size_t RankLanes::pump(std::uint64_t readable) {
   const std::size_t written = pump_.write_some(board_.unsent.load());
-  return written > 0 ? written : pump_.read_some(readable | board_.unread.load());
+  if (written > 0) return written;
+  // Short reads cost less than polling again. After a long one the rank's own message comes first.
+  constexpr std::size_t kLongRead = 8 * kKiB;
+  std::size_t bytes = 0;
+  for (; XV(A,1) && readable != 0 && bytes < kLongRead && !watch_.is_helper(); readable &= readable - 1) {
+    bytes += pump_.read_some(SharedSet::bit(std::countr_zero(readable)));
+  }
+  return bytes > 0 ? bytes : pump_.read_some(readable | board_.unread.load());
 }
 
 bool RankLanes::stop_waiting() {

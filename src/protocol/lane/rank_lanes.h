@@ -62,18 +62,13 @@ class RankLanes {
   std::uint64_t packets_delivered() const { return pump_.packets_delivered(); }
 
  private:
-  struct Route {  // of the packets that belong on one lane
+  struct Route {
     std::uint32_t given_to_agent = 0;  // it wraps
-    std::int16_t slot = -1;            // while it is open
+    std::int16_t slot = -1;            // of the lane on which this rank sends
     bool has_sent_barrier = false;
   };
 
-  Route& route_by(NodeId peer, std::int32_t number) {
-    return routes_[peer * memory_.limits().most_to_a_peer + number];
-  }
-  Route& route_to(RankId destination) {
-    return route_by(shape_.node_of(destination), memory_.limits().lane_for(shape_, self_, destination));
-  }
+  Route& route_to(RankId destination) { return routes_[shape_.node_of(destination)]; }
   bool is_gone(int slot) const;
   Room reserve_in(int slot, std::size_t payload_bytes);
   void write_committed();
@@ -82,6 +77,7 @@ class RankLanes {
   const JobShape& shape_;
   const RankId self_;
   const NodeId node_;
+  const std::int32_t index_;
   const LaneMemory memory_;
   LaneBoard& board_;
   LaneWire& wire_;

@@ -138,7 +138,7 @@ bool Host::deliver(const PacketHeader& header, ConstBytes payload) {
     return false;
   }
   rank.receive({header, ByteString(payload.begin(), payload.end())});
-  ++lanes_.count_from_agent(lanes_.memory().limits().stream_of(world_.scenario.job.shape, header));
+  ++lanes_.count_from_agent(header.source);
   return true;
 }
 

@@ -30,8 +30,8 @@ bool ModelWire::commit_to_inbox(const PacketHeader& header, ConstBytes payload) 
   return true;
 }
 
-std::uint32_t ModelWire::delivered_by_agent(std::size_t stream) const {
-  return host().lanes().count_from_agent(stream);
+std::uint32_t ModelWire::delivered_by_agent(RankId source) const {
+  return host().lanes().count_from_agent(source);
 }
 
 PoolPressure ModelWire::pool_pressure() const { return host().pool_pressure(); }
@@ -50,7 +50,7 @@ HostLanes::HostLanes(World& world, NodeId node)
       blocks_(LaneMemory::bytes_for(limits_) / sizeof(Block) + 1),
       memory_(limits_, blocks_.front().bytes.data()),
       connections_(limits_.slots),
-      delivered_by_agent_(limits_.streams(world.scenario.job.shape)) {}
+      delivered_by_agent_(world.scenario.job.shape.ranks) {}
 
 void HostLanes::on_socket_event(ConnectionId connection) {
   const auto slot = std::ranges::find(connections_, connection) - connections_.begin();

@@ -23,7 +23,7 @@ class ModelWire : public LaneWire {
   Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) override;
   bool commit_to_inbox(const PacketHeader& header, ConstBytes payload) override;
   void withdraw_from_inbox(const PacketHeader& /*header*/) override {}
-  std::uint32_t delivered_by_agent(std::size_t stream) const override;
+  std::uint32_t delivered_by_agent(RankId source) const override;
   PoolPressure pool_pressure() const override;
   bool job_is_stopped() const override;
   void wake_senders() override;
@@ -45,7 +45,7 @@ class HostLanes final : public ModelWire, public LaneSockets {
 
   const LaneMemory& memory() const { return memory_; }
   ConnectionId connection_in(int slot) const { return connections_[slot]; }
-  std::uint32_t& count_from_agent(std::size_t stream) { return delivered_by_agent_[stream]; }
+  std::uint32_t& count_from_agent(RankId source) { return delivered_by_agent_[source]; }
   std::uint64_t readable(std::uint64_t lanes) const;
 
   // Of the pump's commit and the agent's revocation, only the first to ask gets true.

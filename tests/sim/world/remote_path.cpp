@@ -73,8 +73,8 @@ bool RemotePath::spin() {
     spins_until_ = world().timeline.now() + length;
     rank().set_spin_timer(length);
   }
-  // Enough for a sweep. The rank becomes a helper in its first spin, or else in its second.
-  const unsigned looks = random_.between(LaneWatch::kLooksPerSweep, 2 * LaneWatch::kLooksPerSweep);
+  // It mostly gets as far as helping.
+  const unsigned looks = random_.between(1U, 3 * LaneWatch::kLooksBeforeHelping);
   const auto caller = random_.one_of({RankLanes::Caller::kWaits, RankLanes::Caller::kWaitsAlone});
   for (unsigned look = 0; look < looks; ++look) {
     const std::optional<std::uint64_t> readable = lanes_.attend(caller);

@@ -36,18 +36,18 @@ LaneKeeper::Slot* LaneKeeper::find(FunctionRef<bool(const Slot&)> is_it) {
   return found == slots_.end() ? nullptr : &*found;
 }
 
-LaneKeeper::FlowCount& LaneKeeper::count_of(LaneName lane, RankId source) {
-  const LaneLimits& limits = memory_.limits();
-  std::vector<FlowCount>& counts = counts_[lane.peer];
-  if (counts.empty()) counts.resize(limits.stream(machine_.shape.ranks_on(machine_.self), 0));
-  return counts[limits.stream(source - machine_.shape.first_rank(machine_.self), lane.number)];
+LaneKeeper::FlowCount& LaneKeeper::count_of(NodeId peer, RankId source) {
+  if (counts_[peer].empty()) counts_[peer].resize(machine_.shape.ranks_on(machine_.self));
+  return counts_[peer][source - machine_.shape.first_rank(machine_.self)];
 }
 
 void LaneKeeper::on_submitted(const PacketHeader& header) {
-  const LaneName lane{machine_.shape.node_of(header.destination),
-                      memory_.limits().lane_for(machine_.shape, header.source, header.destination)};
-  ++count_of(lane, header.source).from_outbox;
-  if (header.kind == PacketKind::kMessage) demand_.on_message(lane);
+  const JobShape& shape = machine_.shape;
+  const NodeId peer = shape.node_of(header.destination);
+  ++count_of(peer, header.source).from_outbox;
+  if (header.kind != PacketKind::kMessage) return;
+  const std::int32_t index = header.source - shape.first_rank(machine_.self);
+  demand_.on_message({peer, index % memory_.limits().lanes_between(shape, machine_.self, peer)});
 }
 
 // If only a slot is lacking, an idle lane makes way for the next try.
@@ -91,11 +91,11 @@ bool LaneKeeper::open(NodeId peer, std::int32_t number, const RankConnection& co
                           .sending_key = connection.sending_key,
                           .receiving_key = connection.receiving_key};
   std::vector tickets(machine_.shape.ranks_on(machine_.self), ticket);
-  for (RankId rank = machine_.shape.first_rank(machine_.self); LaneTicket& each : tickets) {
-    each.taken_over = count_of({peer, number}, rank++).taken_over;
+  for (std::size_t index = 0; index < counts_[peer].size(); ++index) {
+    tickets[index].taken_over = counts_[peer][index].taken_over;
   }
   if (!sockets_.adopt(connection.id, std::move(tickets))) return false;
-  if (connection.is_dialer) demand_.on_dial_ended(peer);
+  connection.is_dialer ? demand_.on_dial_ended(peer) : demand_.on_dialled_by(peer);
   slot = {.life = slot.life,
           .name = {peer, number},
           .id = id_of(connection),

@@ -74,7 +74,7 @@ class LaneKeeper final : public LaneEnds {
     std::uint32_t is_unknown = 0;  // 1: an answer from an end that never opened the lane
   };
 
-  // One rank's packets that belong on one lane. Both wrap.
+  // One rank's packets for one machine. Both wrap.
   struct FlowCount {
     std::uint32_t from_outbox = 0;
     std::uint32_t taken_over = 0;  // see LaneTicket
@@ -131,7 +131,7 @@ class LaneKeeper final : public LaneEnds {
   bool give_rest_to_flow(Slot& slot);
   std::optional<Finished> finished_record(const Slot& slot, std::uint64_t position) const;
   void give_to_flow(const Slot& slot, Finished record);
-  FlowCount& count_of(LaneName lane, RankId source);
+  FlowCount& count_of(NodeId peer, RankId source);
 
   const Context machine_;
   const LaneMemory memory_;
@@ -142,7 +142,7 @@ class LaneKeeper final : public LaneEnds {
   StandIn stand_in_;
   LaneDemand demand_;
   std::vector<Slot> slots_;
-  std::vector<std::vector<FlowCount>> counts_;  // by peer, rank here and lane
+  std::vector<std::vector<FlowCount>> counts_;  // by peer, and by rank here
   std::vector<RankId> needed_outboxes_;
   std::uint64_t delivered_by_flows_ = 0;
   Time now_{};

@@ -116,7 +116,7 @@ bool LaneKeeper::give_rest_to_flow(Slot& slot) {
         continue;
       }
       position += LaneRecord::length_with(record->payload.size());
-      const FlowCount count = count_of(slot.name, record->header.source);
+      const FlowCount count = count_of(slot.name.peer, record->header.source);
       if (record->header.destination != LaneRecord::kBarrier) {
         packets.push_back(*record);
       } else if (count.from_outbox + count.taken_over != record->header.sequence) {
@@ -152,7 +152,7 @@ void LaneKeeper::give_to_flow(const Slot& slot, Finished record) {
     record.payload = {};
   }
   machine_.outflows.submit(record.header, record.payload);
-  ++count_of(slot.name, record.header.source).taken_over;
+  ++count_of(slot.name.peer, record.header.source).taken_over;
 }
 
 }  // namespace sluice

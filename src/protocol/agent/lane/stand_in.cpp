@@ -67,6 +67,7 @@ bool StandIn::ranks_are_pumping(bool is_tick, Time now) {
 
 std::size_t StandIn::pump() {
   board_.unread.add_all(wire_.poll(pump_.held_slots()));
+  board_.accept_offers();
   std::size_t bytes = 0;
   while (bytes < kBytesPerTurn) {
     const std::size_t moved = pump_.write_some(board_.unsent.load()) + pump_.read_some(board_.unread.load());

@@ -61,7 +61,7 @@ class StandingIn : public testing::Test, LaneWire, LaneSockets {
   }
   bool commit_to_inbox(const PacketHeader&, ConstBytes) override { return ++delivered_ > 0; }
   void withdraw_from_inbox(const PacketHeader&) override {}
-  std::uint32_t delivered_by_agent(std::size_t) const override { return 0; }
+  std::uint32_t delivered_by_agent(RankId) const override { return 0; }
   PoolPressure pool_pressure() const override { return PoolPressure::kLow; }
   bool job_is_stopped() const override { return false; }
   void show(LaneVisit) override {}
