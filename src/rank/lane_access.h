@@ -42,7 +42,7 @@ class LaneAccess final : public shm::SharedLaneWire {
   bool has_called_ = false;
   os::KeptDescriptor line_;
   std::atomic<bool> can_poll_ = false;
-  std::vector<os::KeptDescriptor> sockets_;  // by slot
+  std::vector<os::KeptDescriptor> sockets_;            // by slot
   std::array<std::atomic<int>, kMostLanes> polled_{};  // their numbers, which may be stale
 };
 

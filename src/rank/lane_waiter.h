@@ -19,7 +19,8 @@ class LaneWaiter {
     constexpr std::size_t kMuchBytes = 32 * kKiB;
     using enum RankLanes::Caller;
     if (!remote_.can_pump()) return false;
-    const auto readable = remote_.lanes().attend(mutex_.threads_in_calls() == 1 ? kWaitsAlone : kWaits);
+    const auto readable =
+        remote_.lanes().attend(mutex_.threads_in_calls() == 1 ? kWaitsAlone : kWaits);
     if (!readable) return false;
     const std::unique_lock lock(mutex_, std::try_to_lock);
     if (!lock || !(std::exchange(has_checked_, true) || remote_.check_descriptors())) return false;

@@ -10,7 +10,7 @@ namespace {
 std::optional<std::size_t> receive(int socket, Bytes first, Bytes second, int flags) {
   iovec pieces[] = {{first.data(), first.size()}, {second.data(), second.size()}};
   msghdr message{.msg_iov = pieces, .msg_iovlen = std::size(pieces)};
-  const ssize_t bytes = first.empty() && XV(T,0) ? recv(socket, second.data(), second.size(), MSG_DONTWAIT | flags) : recvmsg(socket, &message, MSG_DONTWAIT | flags);
+  const ssize_t bytes = recvmsg(socket, &message, MSG_DONTWAIT | flags);
   if (bytes == 0 || (bytes < 0 && errno != EAGAIN)) return std::nullopt;
   return std::max<ssize_t>(bytes, 0);
 }
@@ -33,22 +33,25 @@ std::optional<std::size_t> SharedLaneWire::write(int slot, ConstBytes first, Con
   return std::max<ssize_t>(bytes, 0);
 }
 
-// Where no answer carries TCP's acknowledgement, a read that empties the socket sends one, and takes
-// 2 µs longer. So there a rank only peeks. The socket stays readable, and the bytes are discarded by
-// the first look that finds nothing else to do. A sender that needs the acknowledgement gets it then.
+// Where no answer carries TCP's acknowledgement, a read that empties the socket sends one, and
+// takes 2 µs longer. So there a rank only peeks. The socket stays readable, and the bytes are
+// discarded by the first look that finds nothing else to do. A sender that needs the
+// acknowledgement gets it then.
 std::optional<std::size_t> SharedLaneWire::read(int slot, Bytes room) {
   constexpr std::size_t kLongestWorthAPeek = 8 * kKiB;  // TCP acknowledges more than that anyway
   SharedLane& lane = segment_.lanes().lane(slot);
   const auto discard = [&] {
     // With MSG_TRUNC, TCP never touches the buffer, but a sanitizer's recv() would check it.
     const long bytes = std::exchange(lane.peeked_bytes, 0);
-    return syscall(SYS_recvfrom, socket_of(slot), nullptr, bytes, MSG_DONTWAIT | MSG_TRUNC, nullptr, nullptr) == bytes;
+    return syscall(SYS_recvfrom, socket_of(slot), nullptr, bytes, MSG_DONTWAIT | MSG_TRUNC, nullptr,
+                   nullptr) == bytes;
   };
   std::array<std::byte, 2 * kKiB> again;
   if (lane.peeked_bytes > again.size() && !discard()) return std::nullopt;
   const Bytes seen = Bytes(again).first(std::min<std::size_t>(lane.peeked_bytes, again.size()));
-  const bool peeks = polls_until_empty() && lane.is_unanswered.load() && XV(PK,1);
-  const std::optional<std::size_t> bytes = receive(socket_of(slot), seen, room, peeks ? MSG_PEEK : 0);
+  const bool peeks = polls_until_empty() && lane.is_unanswered.load();
+  const std::optional<std::size_t> bytes =
+      receive(socket_of(slot), seen, room, peeks ? MSG_PEEK : 0);
   if (!bytes || *bytes < seen.size()) return std::nullopt;
   lane.peeked_bytes = peeks ? *bytes : 0;
   const std::size_t fresh = *bytes - seen.size();

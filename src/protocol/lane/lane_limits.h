@@ -3,7 +3,6 @@
 
 #include <bit>
 
-#include "base/x.h"
 #include "protocol/common/job_settings.h"
 #include "protocol/common/packet.h"
 #include "protocol/common/pool_pressure.h"
@@ -13,8 +12,6 @@ namespace sluice {
 inline constexpr std::int32_t kMostLanes = 64;
 inline constexpr std::int32_t kMostLanesToAPeer = 16;
 
-inline int early() { return XV(O,4); }
-inline int most() { return XV(L,16); }
 struct LaneLimits {
   std::int32_t slots = 0;                 // the lanes that this machine can have at a time
   std::uint64_t ring_bytes = 512 * kKiB;  // a power of two, with room for two records or more
@@ -54,11 +51,12 @@ struct LaneLimits {
     constexpr std::int32_t kMostSlots = 48;
     const std::int32_t peers = job.shape.nodes - 1;
     LaneLimits limits;
-    const auto share = static_cast<std::int32_t>(std::bit_floor<unsigned>(kMostSlots / std::max(peers, 1)));
-    limits.most_to_a_peer = std::clamp<int>(share, limits.most_to_a_peer, most());
+    const auto share =
+        static_cast<std::int32_t>(std::bit_floor<unsigned>(kMostSlots / std::max(peers, 1)));
+    limits.most_to_a_peer = std::clamp(share, limits.most_to_a_peer, kMostLanesToAPeer);
     const std::int32_t width = limits.lanes_between(job.shape, self, self);
     limits.slots = std::min(peers * width, std::clamp(kPeers * width, 16, kMostSlots));
-    if (limits.slots == peers * width) limits.messages_to_open = early();  // none can take another's slot
+    if (limits.slots == peers * width) limits.messages_to_open = 4;  // none can take another's slot
     limits.window_bytes =
         std::clamp<std::uint64_t>(job.pool_bytes / 128, 32 * kKiB, limits.window_bytes);
     return limits;

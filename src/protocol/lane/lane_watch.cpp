@@ -22,9 +22,8 @@ std::uint64_t LaneWatch::choose(std::uint64_t lanes, bool stays) {
   const std::uint64_t watched = (own_.sources.load() | earlier_sources_.load()) & lanes;
   const bool sweep_is_due = count_up(stays ? looks_ : polls_) % kLooksBeforeHelping == 0;
   const bool helps = stays && is_helper();
-  const bool keeps = std::popcount(watched) <= XV(M,kMostLanesKept);
+  const bool keeps = std::popcount(watched) <= kMostLanesKept;
   if (stays) own_.watched.store(keeps ? watched : 0);
-  if (!keeps && XV(N,0) && stays && board_.helpers.load() & ~SharedSet::bit(index_) && looks_ < 400) return 0;
   if (helps) board_.helpers.add(index_);
   return helps || sweep_is_due || watched == 0 ? watched | sweep(lanes & ~watched) : watched;
 }
@@ -33,7 +32,7 @@ std::uint64_t LaneWatch::sweep(std::uint64_t lanes) {
   for (const LaneBoard::Reader& reader : readers_) lanes &= ~reader.watched.load();
   std::uint64_t chosen = 0;
   int slot = next_in_sweep_.load(std::memory_order_relaxed);
-  for (int count = 0; count < XV(K,kLanesPerSweep) && chosen != lanes; ++count) {
+  for (int count = 0; count < kLanesPerSweep && chosen != lanes; ++count) {
     slot += std::countr_zero(std::rotr(lanes & ~chosen, slot));
     chosen |= SharedSet::bit(slot++);
   }

@@ -34,7 +34,7 @@ class LaneWatch {
   bool awaits_only(std::uint64_t lanes) const {
     return std::has_single_bit(lanes) && own_.watched.load() == lanes && !is_helper();
   }
-  bool is_helper() const { return looks_.load(std::memory_order_relaxed) > XV(H,kLooksBeforeHelping); }
+  bool is_helper() const { return looks_.load(std::memory_order_relaxed) > kLooksBeforeHelping; }
 
  private:
   std::uint64_t sweep(std::uint64_t lanes);

@@ -96,7 +96,8 @@ void RankLanes::commit(const PacketHeader& header) {
   const std::uint64_t stamp = LaneMemory::stamp_for(held.ticket.life, reserved_at_);
   record.seal.store(stamp << LaneRecord::kLengthBits | reserved_bytes_);
   // Others learn of a lone record only if its sender does not write it.
-  const bool is_first = std::exchange(committed_to_, committed_to_ | SharedSet::bit(reserved_slot_)) == 0;
+  const bool is_first =
+      std::exchange(committed_to_, committed_to_ | SharedSet::bit(reserved_slot_)) == 0;
   if (!is_first) board_.offered.add_all(committed_to_);
   if (memory_.lane(reserved_slot_).life.load() != held.ticket.life) [[unlikely]] {
     SLUICE_MARK("lane: it closed while a rank was filling a record");
@@ -109,7 +110,7 @@ void RankLanes::commit(const PacketHeader& header) {
 // awaited, and handing it over would take 1 to 2 µs.
 void RankLanes::write_committed() {
   const std::uint64_t lanes = std::exchange(committed_to_, 0);
-  const bool is_first = has_waited_.load(std::memory_order_relaxed) && XV(W,1);
+  const bool is_first = has_waited_.load(std::memory_order_relaxed);
   has_waited_.store(false, std::memory_order_relaxed);
   const bool writes = std::has_single_bit(lanes) && (is_first || board_.helpers.load() == 0);
   if (!writes || pump_.write_some(lanes) == 0) board_.unsent.add_all(lanes);
@@ -125,7 +126,8 @@ std::optional<std::uint64_t> RankLanes::attend(Caller caller) {
   const std::uint64_t open = board_.open.load();
   // Others count on a helper for every lane.
   if (open == 0 || (open & ~pump_.held_slots()) != 0) return std::nullopt;
-  const std::uint64_t lanes = watch_.choose(open & ~board_.blocked.load(), caller != Caller::kPolls);
+  const std::uint64_t lanes =
+      watch_.choose(open & ~board_.blocked.load(), caller != Caller::kPolls);
   if (!board_.was_attended.load()) board_.was_attended.store(true);
   if (watch_.is_helper() || caller == Caller::kPolls) board_.accept_offers();
   // A read that finds nothing costs no more than asking.
@@ -140,7 +142,7 @@ std::size_t RankLanes::pump(std::uint64_t readable) {
   // Short reads cost less than polling again. After a long one the rank's own message comes first.
   constexpr std::size_t kLongRead = 8 * kKiB;
   std::size_t bytes = 0;
-  for (; XV(A,1) && readable != 0 && bytes < kLongRead && !watch_.is_helper(); readable &= readable - 1) {
+  for (; readable != 0 && bytes < kLongRead && !watch_.is_helper(); readable &= readable - 1) {
     bytes += pump_.read_some(SharedSet::bit(std::countr_zero(readable)));
   }
   return bytes > 0 ? bytes : pump_.read_some(readable | board_.unread.load());

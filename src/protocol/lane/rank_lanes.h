@@ -1,9 +1,9 @@
 // A rank's part in its machine's lanes: it puts its packets into them, and pumps while it waits.
 //
 // Every finished record must have somebody who will write it. That is a helper (see LaneWatch) if
-// there is one, and otherwise its sender. The last helper to leave writes what is left, and one that
-// goes to sleep has the agent stand in. A rank that is stopped does none of this, so whoever leaves
-// work to another also makes sure that the agent is ticking.
+// there is one, and otherwise its sender. The last helper to leave writes what is left, and one
+// that goes to sleep has the agent stand in. A rank that is stopped does none of this, so whoever
+// leaves work to another also makes sure that the agent is ticking.
 //
 // One thread at a time may use it, but for the functions that say otherwise.
 #pragma once
@@ -39,13 +39,13 @@ class RankLanes {
   void flush() {
     if (committed_to_ != 0) write_committed();
   }
-  // If this agrees, the rank may return to its program without a flush. A helper writes the records,
-  // or else the agent's next tick.
+  // If this agrees, the rank may return to its program without a flush. A helper writes the
+  // records, or else the agent's next tick.
   bool put_off_flush();
 
-  // Any thread may call these three at any time. A thread that spins calls attend() again and again,
-  // and gives pump() the lanes that it returns, unless there is no work at all. A wait ends with
-  // stop_waiting(), after which the thread must call see_to_unsent() if told so.
+  // Any thread may call these three at any time. A thread that spins calls attend() again and
+  // again, and gives pump() the lanes that it returns, unless there is no work at all. A wait ends
+  // with stop_waiting(), after which the thread must call see_to_unsent() if told so.
   enum class Caller : std::uint8_t {
     kPolls,
     kWaits,
@@ -88,7 +88,7 @@ class RankLanes {
   int reserved_slot_ = 0;
   std::uint64_t reserved_at_ = 0;
   std::size_t reserved_bytes_ = 0;
-  std::uint64_t committed_to_ = 0;  // since the last flush
+  std::uint64_t committed_to_ = 0;        // since the last flush
   std::atomic<bool> has_waited_ = false;  // likewise
   std::uint64_t committed_late_ = 0;  // the slots in which it finished a record after their closing
 };

@@ -14,7 +14,7 @@ class PumpsWire final : public SharedLaneWire {
  public:
   using SharedLaneWire::SharedLaneWire;
   int socket_of(int /*slot*/) const override { return -1; }
-  std::uint64_t poll() override { return 0; }
+  std::uint64_t poll(std::uint64_t) override { return 0; }
   void wake_agent() override {}
   void show(LaneVisit visit) override { segment().board(kPump).lane_visit.store(visit); }
   void show_writing_to(const PacketRing* ring) override {

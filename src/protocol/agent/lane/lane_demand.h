@@ -31,8 +31,9 @@ class LaneDemand {
   void on_dial_ended(NodeId peer) { peers_[peer].dialling.reset(); }
   // A dial has failed, or a lane has closed soon after it opened.
   void on_failure(NodeId peer, Time now);
-  // If the two dials of a lane cross, one is refused. That is no reason to hold back the other lanes.
-  void on_dialled_by(NodeId peer) { if (XV(X,1)) peers_[peer].paused_until = {}; }
+  // If the two dials of a lane cross, one is refused. That is no reason to hold back the other
+  // lanes.
+  void on_dialled_by(NodeId peer) { peers_[peer].paused_until = {}; }
   void on_success(NodeId peer) { peers_[peer].pause = {}; }
 
  private:

@@ -70,7 +70,8 @@ std::size_t StandIn::pump() {
   board_.accept_offers();
   std::size_t bytes = 0;
   while (bytes < kBytesPerTurn) {
-    const std::size_t moved = pump_.write_some(board_.unsent.load()) + pump_.read_some(board_.unread.load());
+    const std::size_t moved =
+        pump_.write_some(board_.unsent.load()) + pump_.read_some(board_.unread.load());
     bytes += moved;
     if (moved == 0 || (ticks_ && has_waiting_rank())) break;
   }
