@@ -44,7 +44,7 @@ inline constexpr PacketKind kLastPacketKind = PacketKind::kLastFlushAck;
 
 enum PacketFlag : std::uint8_t {
   kCollectiveLane = 1 << 0,
-  kRendezvous = 1 << 1,  // the data stays with the sender; the payload may be its address
+  kRendezvous = 1 << 1,  // the payload is the data's address or key, and a short one's data
   kGranted = 1 << 2,     // has reserved slots, and cannot be rejected
   kTrimmed = 1 << 3,     // the payload was dropped on the way to a closed receiver
   kWantsAck = 1 << 4,    // the sender's program is waiting; if granted or offered, no ack is needed

@@ -11,7 +11,7 @@ namespace sluice {
 // sender then. Delivery fetches them and completes the receive.
 //
 // The Receiver or Search hands over each matched receive once, after it has left the posted queue,
-// by one of four methods. With from_packet() the data is at hand, and with complete() it is in the
+// by one of five methods. With from_packet() the data is at hand, and with complete() it is in the
 // buffer already; both finish the receive at once. With from_sender() it goes through these steps:
 //   1. A path for large messages may take it, and gives it back through on_fetch_ended().
 //   2. send_due() sends the clear-to-send, which names the bytes that are still missing.
@@ -40,6 +40,11 @@ class Delivery {
                    std::uint64_t address);
   // The same for data that no path can read.
   void from_senders_copy(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id);
+  // For a rendezvous whose data came with its envelope, and is in the buffer already.
+  void release_sender(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id) {
+    from_senders_copy(receive, envelope, id);
+    receive.arrived_bytes = receive.pulled_bytes;
+  }
   void on_fetch_ended(ReceiveRequest& receive);
   // Asks the peer to break off the chunks that it still owes, so that a path can fetch the rest.
   void recall_chunks(RankId peer);

@@ -13,6 +13,14 @@ std::uint64_t pool_slots(const PacketHeader& header) {
   return SlotArena::slots_for(header.has(kRendezvous) ? 0 : header.amount);
 }
 
+// In the place of the address of a rendezvous whose data lies behind its envelope, in the pool.
+constexpr std::uint64_t kEnclosed = ~std::uint64_t{0};
+
+// The part of a message's payload that is the program's.
+ConstBytes data_in(const PacketHeader& header, ConstBytes payload) {
+  return payload.subspan(header.has(kRendezvous) ? std::min(sizeof kEnclosed, payload.size()) : 0);
+}
+
 // Only an eager message, or a noncontiguous one, comes without the address of its data.
 bool is_stand_in(const UnexpectedMessage& message) {
   return message.id != 0 && message.address == 0 && message.envelope.bytes <= kMaxPayload;
@@ -73,7 +81,10 @@ bool Receiver::take_from_self(SendRequest& send) {
 }
 
 void Receiver::consume(UnexpectedMessage& message, ReceiveRequest& receive) {
-  if (message.id != 0) {
+  if (message.address == kEnclosed) {
+    matcher_.copy_out(message, receive.buffer);
+    delivery_.release_sender(receive, message.envelope, message.id);
+  } else if (message.id != 0) {
     delivery_.from_sender(receive, message.envelope, message.id, message.address);
   } else {
     matcher_.copy_out(message, receive.buffer);
@@ -233,27 +244,32 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
                                                     ConstBytes payload, ReceiveRequest* receive) {
   const std::uint64_t sequence = channel.in.acks.accept(header.sequence);
   const Envelope envelope = header.envelope();
-  const bool has_data = !header.has(kRendezvous);
-  require_of_peer(!has_data || payload.size() == envelope.bytes, "message of the wrong size");
-  const std::uint64_t address = has_data ? 0 : word_in(payload);
+  const bool is_eager = !header.has(kRendezvous);
+  const ConstBytes data = data_in(header, payload);
+  std::uint64_t address = 0;
+  if (!is_eager) address = data.empty() ? word_in(payload) : kEnclosed;
+  const bool has_data = is_eager || address == kEnclosed;
+  require_of_peer(!has_data || data.size() == envelope.bytes, "message of the wrong size");
+  require_of_peer(is_eager || SlotArena::slots_for(data.size()) == 1, "overfull envelope");
 
   if (!receive) {
-    UnexpectedMessage& message =
-        matcher_.store(channel, envelope, has_data ? payload : ConstBytes{});
-    message.id = has_data ? 0 : header.id;
+    UnexpectedMessage& message = matcher_.store(channel, envelope, data);
+    message.id = is_eager ? 0 : header.id;
     message.address = address;
     message.sequence = sequence;
     if (is_stand_in(message)) ++stand_ins_;
     return;
   }
   matcher_.unpost(receive->entry);
-  if (has_data) return delivery_.from_packet(*receive, envelope, payload);
-  delivery_.from_sender(*receive, envelope, header.id, address);
+  if (is_eager) return delivery_.from_packet(*receive, envelope, data);
+  if (!has_data) return delivery_.from_sender(*receive, envelope, header.id, address);
+  receive->buffer.write(0, data.first(std::min<std::uint64_t>(data.size(), receive->buffer.bytes)));
+  delivery_.release_sender(*receive, envelope, header.id);
 }
 
 void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes payload) {
   ++counters_.messages_rejected;
-  if (!header.has(kRendezvous)) counters_.bytes_resent += payload.size();
+  counters_.bytes_resent += data_in(header, payload).size();
   const bool was_held = channel.in.hold.is_held();
   channel.in.hold.reject(pool_slots(header), {header.context, header.tag});
   if (was_held) {

@@ -18,7 +18,7 @@ bool Sender::is_rendezvous(const SendRequest& send) const {
 }
 
 void Sender::prepare(const SendRequest& send) {
-  port_.expect_packet(send.destination, is_rendezvous(send) ? 0 : send.data.bytes);
+  port_.expect_packet(send.destination, send.data.bytes > max_payload_ ? 0 : send.data.bytes);
   channels_.get(send.destination, lane_of(send.context));
   if (is_rendezvous(send) || send.data.bytes >= least_pushed_bytes_) kept_.reserve_id();
 }
@@ -182,8 +182,20 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
   header.id = kept_.give_id(channel, message);
   const std::uint64_t key_of_copy = message.rendezvous ? Pusher::kKey : 0;
   const std::uint64_t key = message.request ? message.request->bulk_key : key_of_copy;
-  return channels_.send(channel, header, sizeof key,
-                        [&](Bytes payload) { std::memcpy(payload.data(), &key, sizeof key); });
+  const bool encloses_data = header.kind == PacketKind::kMessage && fits_its_envelope(message);
+  const std::size_t enclosed = encloses_data ? message.bytes : 0;
+  return channels_.send(channel, header, sizeof key + enclosed, [&](Bytes payload) {
+    std::memcpy(payload.data(), &key, sizeof key);
+    if (encloses_data) kept_.read(message, 0, payload.subspan(sizeof key));
+  });
+}
+
+// An envelope takes a whole slot of the pool. If a synchronous send's data fits there too, its
+// receiver need not ask for that.
+bool Sender::fits_its_envelope(const OutgoingMessage& message) const {
+  return message.is_read_from_program() && SlotArena::slots_for(message.bytes) == 1 &&
+         sizeof(std::uint64_t) + message.bytes <= max_payload_ &&
+         message.bytes < least_pushed_bytes_;
 }
 
 inline void Sender::fill(const Channel& channel, const OutgoingMessage& message,

@@ -55,6 +55,7 @@ class Sender {
   using Place = OutgoingMessage::Place;
 
   bool is_rendezvous(const SendRequest& send) const;
+  bool fits_its_envelope(const OutgoingMessage& message) const;
   bool push(Channel& channel, SendRequest& send);
   bool send_at_once(Channel& channel, SendRequest& send);
   bool send_announcements(Channel& channel);
