@@ -105,8 +105,10 @@ class PacketRing {
 
   // For a writer that commits sooner than a cache line travels. Any earlier, and the reader's
   // polling would take the line back.
-  void prefetch_next_cell() const {
-    prefetch_for_writing(&cells_[tail_.load(std::memory_order_relaxed).cells % kCells]);
+  void expect_packet(std::size_t payload_bytes) const {
+    prefetch_for_writing(&tail_);  // or it would come twice: to be read, and to be changed
+    if (is_tiny(payload_bytes))
+      prefetch_for_writing(&cells_[tail_.load(std::memory_order_relaxed).cells % kCells]);
   }
   // Returns nothing if the packet would take the ring past `usable_bytes`, or its cells are all in
   // use. Past `filling_bytes`, or half of the cells, the packet counts as urgent.
@@ -163,18 +165,21 @@ class PacketRing {
   // very next cell, because if that is unfinished too, its writer does all this in turn.
   static Wakeup commit(const Reservation& room, const PacketHeader& header) {
     return commit(room, header,
-                  is_tiny(room.payload.size()) ? room.cell->tiny_payload : TinyPayload{});
+                  is_tiny(room.payload.size()) ? room.cell->tiny_payload : TinyPayload{},
+                  [] { return true; });
   }
   // The reader polls the cell, and so takes its line away between any two stores that are not close
   // together. A writer in a hurry therefore keeps a tiny payload to itself until now.
   static bool is_tiny(std::size_t payload_bytes) { return payload_bytes <= kInlineBytes; }
-  static Wakeup commit(const Reservation& room, const PacketHeader& header,
-                       const TinyPayload& tiny) {
+  // To look for a later packet takes two lines from other writers. That is left out if nothing has
+  // been urgent, and the reader, when asked after the commit, needs no ordinary wake-up.
+  static Wakeup commit(const Reservation& room, const PacketHeader& header, const TinyPayload& tiny,
+                       const auto& needs_wakeups) {
     const std::uint64_t seal = seal_of(header, tiny, room.payload.size(), room.end);
     room.cell->header = header;
     room.cell->tiny_payload = tiny;
     room.cell->seal.store(seal);
-    return wakeup_for(room, header);
+    return wakeup_for(room, header, needs_wakeups());
   }
 
   // For a reservation that another process may void. The writer first reads blank_seal(), and then
@@ -186,7 +191,7 @@ class PacketRing {
     const std::uint64_t seal =
         seal_of(header, room.cell->tiny_payload, room.payload.size(), room.end);
     if (!room.cell->seal.compare_exchange_strong(blank, seal)) return std::nullopt;
-    return wakeup_for(room, header);
+    return wakeup_for(room, header, true);
   }
   // Whether its cell has been reserved, and not yet been read.
   bool is_pending(const Spot& spot) const {
@@ -365,7 +370,8 @@ class PacketRing {
     head_.store(origin);
   }
 
-  static Wakeup wakeup_for(const Reservation& room, const PacketHeader& header) {
+  static Wakeup wakeup_for(const Reservation& room, const PacketHeader& header,
+                           bool needs_wakeups) {
     PacketRing& ring = *room.ring;
     const bool can_wait = only_wants_ack(header) && ring.reader_is_brisk_.load();
     const Urgency urgency = can_wait ? Urgency::kNormal : header.urgency;
@@ -373,9 +379,9 @@ class PacketRing {
       ring.note_urgent_packet();
       return {Urgency::kUrgent, 1};
     }
-    if (!ring.was_overtaken(room)) return {urgency, 1};
-    const bool by_urgent_packet = ring.urgent_packets_.load() != room.urgent_packets_before;
-    return {by_urgent_packet ? Urgency::kUrgent : Urgency::kNormal, kCells};
+    const bool some_was_urgent = ring.urgent_packets_.load() != room.urgent_packets_before;
+    if (!(some_was_urgent || needs_wakeups) || !ring.was_overtaken(room)) return {urgency, 1};
+    return {some_was_urgent ? Urgency::kUrgent : Urgency::kNormal, kCells};
   }
   static bool only_wants_ack(const PacketHeader& header) {
     return (header.kind == PacketKind::kMessage && header.flags == kWantsAck) ||
@@ -413,8 +419,9 @@ class PacketRing {
   // The writers' copy of `head_`, which spares them the reader's line. Any writer may store a value
   // that it has read there, with release order. A stale one only makes the ring look fuller.
   Scrambled<Position, 2> known_head_;
-  // Any writer raises it; see commit(). Only its changes matter, so any value is safe.
-  std::atomic<std::uint32_t> urgent_packets_;
+  // Any writer raises it; see commit(). Only its changes matter, so any value is safe. These three
+  // seldom change, so they are not in the line that the writers fight for.
+  alignas(kCacheLine) std::atomic<std::uint32_t> urgent_packets_;
   Size writers_size_;  // of `data_`; each side has its own, in a line that it reads anyway
   Flag reader_is_brisk_;
   // The end of what has been read. Only the reader stores it, with at least release order, after

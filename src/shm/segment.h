@@ -278,6 +278,7 @@ struct RankBoard {
     if (program_bell.is_armed() && packets_awaited.fetch_sub(packets) <= packets)
       program_bell.ring();
   }
+  bool needs_wakeups() const { return has_tasks.load() || program_bell.is_armed(); }
   // Gets some thread of the rank to look at everything, whatever the program is doing.
   void demand_attention() {
     needs_attention.store(true);

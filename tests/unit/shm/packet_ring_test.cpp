@@ -52,6 +52,18 @@ TEST_F(Ring, AVoidCellInFreshSharedMemoryIsNoPacket) {
   }
 }
 
+TEST_F(Ring, AnOvertakenWriterRepeatsAnUrgentWakeUpEvenForAReaderThatNeedsNoOther) {
+  for (const bool needs_wakeups : {false, true}) {
+    for (const Urgency urgency : {Urgency::kNormal, Urgency::kUrgent}) {
+      const PacketRing::Reservation slow = reserve(0).value();
+      PacketRing::commit(reserve(0).value(), {.urgency = urgency});
+      const auto wakeup = PacketRing::commit(slow, {}, {}, [&] { return needs_wakeups; });
+      EXPECT_EQ(wakeup.urgency, urgency);
+      EXPECT_EQ(wakeup.packets > 1, needs_wakeups || urgency == Urgency::kUrgent);
+    }
+  }
+}
+
 TEST_F(Ring, ASmallOneCarriesEveryLengthWithinItsFootprint) {
   constexpr std::uint32_t kSize = PacketRing::kLeastDataBytes;
   ring->initialize(kSize);
