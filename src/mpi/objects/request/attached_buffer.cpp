@@ -137,6 +137,10 @@ std::byte* AttachedBuffer::find_gap(std::size_t size) {
     if (parcels_.empty()) return size <= memory_->size() ? next_ = start : nullptr;
     const Parcel ahead = parcels_.front();
     const bool is_past_all = ahead.begin < next_;
+    // A generous buffer would otherwise be walked from end to end, and never be in the cache.
+    const bool has_drifted =
+        is_past_all && std::cmp_greater(ahead.begin - start, 2 * (next_ - ahead.begin + size));
+    if (has_drifted) return next_ = start;
     if (std::cmp_less_equal(size, (is_past_all ? end : ahead.begin) - next_)) return next_;
     if (is_past_all) {
       next_ = start;
