@@ -48,9 +48,7 @@ class SseFloatEnvironment {
     const unsigned wanted = kDefaults | (saved_ & _MM_EXCEPT_MASK);
     if (saved_ != wanted) _mm_setcsr(wanted);
   }
-  ~SseFloatEnvironment() {
-    if (_mm_getcsr() != saved_) _mm_setcsr(saved_);
-  }
+  ~SseFloatEnvironment() { _mm_setcsr(saved_); }
   SseFloatEnvironment(const SseFloatEnvironment&) = delete;
   SseFloatEnvironment& operator=(const SseFloatEnvironment&) = delete;
 
