@@ -73,7 +73,7 @@ TypeShape array_in_order(int order, const Datatype& item, std::vector<ArraySlice
   if (order != MPI_ORDER_C && order != MPI_ORDER_FORTRAN)
     fail(MPI_ERR_ARG, "{} is not an order", order);
   if (order == MPI_ORDER_C) std::ranges::reverse(slices);
-  return array_shape(item, slices);
+  return TypeBuilder::array_shape(item, slices);
 }
 
 ArraySlice dealt_slice(MPI_Aint size, int distribution, MPI_Aint length, int processes,

@@ -13,18 +13,6 @@ MPI_Aint checked_sum(MPI_Aint a, MPI_Aint b, MPI_Aint c = 0) {
   return sum;
 }
 
-TypeShape slice_shape(const Datatype& item, const ArraySlice& slice) {
-  const auto bytes = [&](MPI_Aint items) { return checked_product(items, item.extent()); };
-  const MPI_Aint slack = slice.size - slice.start - slice.length;
-  const MPI_Aint whole_blocks = slack < 0 || slice.size == 0 ? 0 : slack / slice.period + 1;
-  const MPI_Aint cut_block = slice.start + whole_blocks * slice.period;
-  TypeBuilder builder;
-  builder.add(item, slice.length, bytes(slice.start), whole_blocks, bytes(slice.period));
-  if (cut_block < slice.size) builder.add(item, slice.size - cut_block, bytes(cut_block));
-  builder.set_bounds(0, bytes(slice.size));
-  return builder.finish();
-}
-
 }  // namespace
 
 MPI_Aint checked_product(MPI_Aint a, MPI_Aint b) {
@@ -43,11 +31,17 @@ void TypeBuilder::Bound::offer(MPI_Aint other, bool other_is_set) {
 
 void TypeBuilder::add(const Datatype& type, MPI_Aint length, MPI_Aint displacement, MPI_Aint blocks,
                       MPI_Aint stride) {
+  place(type.shape(), length, displacement, blocks, stride);
+  if (length > 0 && blocks > 0 && type.size() > 0) add_to_signature(type, length * blocks);
+}
+
+void TypeBuilder::place(const TypeShape& item, MPI_Aint length, MPI_Aint displacement,
+                        MPI_Aint blocks, MPI_Aint stride) {
   check_count(blocks);
   if (length < 0) fail(MPI_ERR_ARG, "block length {} is negative", length);
-  const TypeShape& item = type.shape();
+  const std::uint64_t size = item.map.bytes();
   const MPI_Aint count = checked_product(length, blocks);
-  const bool has_bounds = type.size() > 0 || item.lower_bound_is_set || item.upper_bound_is_set;
+  const bool has_bounds = size > 0 || item.lower_bound_is_set || item.upper_bound_is_set;
   if (count == 0 || !has_bounds) return;
 
   // Where the lowest and the highest items begin. Extents and strides may be negative.
@@ -57,14 +51,15 @@ void TypeBuilder::add(const Datatype& type, MPI_Aint length, MPI_Aint displaceme
   const MPI_Aint high = checked_sum(displacement, std::max(along_block, 0L), std::max(across, 0L));
   lower_.offer(checked_sum(low, item.lower_bound), item.lower_bound_is_set);
   upper_.offer(checked_sum(high, item.lower_bound, item.extent), item.upper_bound_is_set);
-  if (type.size() == 0) return;
+  if (size == 0) return;
 
   true_lower_.offer(checked_sum(low, item.true_lower_bound));
   true_upper_.offer(checked_sum(high, item.true_lower_bound, item.true_extent));
-  if (shape_.map.bytes() + checked_product(count, type.size()) > kLongestStream) fail_too_large();
-  shape_.map.append(item.map.repeated(length, item.extent).repeated(blocks, stride), displacement);
+  if (shape_.map.bytes() + checked_product(count, size) > kLongestStream) fail_too_large();
+  TypeMap all = item.map.repeated(length, item.extent);
+  if (blocks > 1) all = all.repeated(blocks, stride);
+  shape_.map.append(all, displacement);
   shape_.alignment = std::max(shape_.alignment, item.alignment);
-  add_to_signature(type, count);
 }
 
 void TypeBuilder::add_to_signature(const Datatype& type, std::uint64_t count) {
@@ -87,7 +82,8 @@ void TypeBuilder::pad_like_a_struct() {
 }
 
 TypeShape TypeBuilder::finish() {
-  shape_.map = shape_.map.repeated(1, 0);  // one loop, which types built on this one can share
+  // One loop, which types built on this one can share.
+  if (!shape_.map.is_one_loop()) shape_.map = shape_.map.repeated(1, 0);
   // As in MPICH, MPI_LB alone does not move the upper bound of a type with no data.
   if (shape_.signature.empty() && !upper_.is_set) upper_.place.reset();
   shape_.lower_bound = lower_.get();
@@ -99,12 +95,27 @@ TypeShape TypeBuilder::finish() {
   return std::move(shape_);
 }
 
-TypeShape array_shape(const Datatype& item, std::span<const ArraySlice> slices) {
-  TypeShape shape = slice_shape(item, slices.front());
+void TypeBuilder::place_slice(const TypeShape& item, const ArraySlice& slice) {
+  const auto bytes = [&](MPI_Aint items) { return checked_product(items, item.extent); };
+  const MPI_Aint slack = slice.size - slice.start - slice.length;
+  const MPI_Aint whole_blocks = slack < 0 || slice.size == 0 ? 0 : slack / slice.period + 1;
+  const MPI_Aint cut_block = slice.start + whole_blocks * slice.period;
+  place(item, slice.length, bytes(slice.start), whole_blocks, bytes(slice.period));
+  if (cut_block < slice.size) place(item, slice.size - cut_block, bytes(cut_block), 1, 0);
+  set_bounds(0, bytes(slice.size));
+}
+
+TypeShape TypeBuilder::array_shape(const Datatype& item, std::span<const ArraySlice> slices) {
+  TypeBuilder builder;
+  builder.place_slice(item.shape(), slices.front());
   for (const ArraySlice& slice : slices.subspan(1)) {
-    shape = slice_shape(*Datatype::create(std::move(shape)), slice);
+    const TypeShape inner = builder.finish();
+    builder = {};
+    builder.place_slice(inner, slice);
   }
-  return shape;
+  const std::uint64_t bytes = builder.shape_.map.bytes();
+  if (bytes > 0) builder.add_to_signature(item, bytes / item.size());
+  return builder.finish();
 }
 
 }  // namespace sluice::mpi

@@ -10,8 +10,20 @@ namespace sluice::mpi {
 // Fails rather than overflows.
 MPI_Aint checked_product(MPI_Aint a, MPI_Aint b);
 
+// The part of one dimension of an array that a type selects: blocks of `length` indices that begin
+// at start, start + period and so on, cut off at the array's size.
+struct ArraySlice {
+  MPI_Aint size;
+  MPI_Aint start;
+  MPI_Aint length;
+  MPI_Aint period;
+};
+
 class TypeBuilder {
  public:
+  // For subarrays and distributed arrays. The slices go from the fastest dimension to the slowest.
+  static TypeShape array_shape(const Datatype& item, std::span<const ArraySlice> slices);
+
   // Adds blocks of `length` items each. The displacement and the stride are in bytes.
   void add(const Datatype& type, MPI_Aint length, MPI_Aint displacement, MPI_Aint blocks = 1,
            MPI_Aint stride = 0);
@@ -32,6 +44,10 @@ class TypeBuilder {
     MPI_Aint get() const { return place.value_or(0); }
   };
 
+  // These two leave the signature alone.
+  void place(const TypeShape& item, MPI_Aint length, MPI_Aint displacement, MPI_Aint blocks,
+             MPI_Aint stride);
+  void place_slice(const TypeShape& item, const ArraySlice& slice);
   void add_to_signature(const Datatype& type, std::uint64_t count);
 
   TypeShape shape_;
@@ -40,17 +56,5 @@ class TypeBuilder {
   Bound true_lower_{-1};
   Bound true_upper_{+1};
 };
-
-// The part of one dimension of an array that a type selects: blocks of `length` indices that begin
-// at start, start + period and so on, cut off at the array's size.
-struct ArraySlice {
-  MPI_Aint size;
-  MPI_Aint start;
-  MPI_Aint length;
-  MPI_Aint period;
-};
-
-// For subarrays and distributed arrays. The slices go from the fastest dimension to the slowest.
-TypeShape array_shape(const Datatype& item, std::span<const ArraySlice> slices);
 
 }  // namespace sluice::mpi

@@ -29,8 +29,10 @@ template <class Direction>
 void move_runs(std::uintptr_t memory, std::int64_t stride, std::uint64_t run_bytes,
                typename Direction::Stream stream) {
   const auto move_all = [&](auto bytes) {
-    for (std::size_t at = 0; at < stream.size(); at += bytes, memory += stride) {
-      Direction::move(memory, stream.data() + at, bytes);
+    const std::size_t runs = stream.size() / bytes;
+#pragma GCC unroll 4
+    for (std::size_t run = 0; run < runs; ++run, memory += stride) {
+      Direction::move(memory, stream.data() + run * bytes, bytes);
     }
   };
   switch (run_bytes) {

@@ -23,6 +23,7 @@ class TypeMap {
   std::uint64_t bytes() const { return bytes_; }
   // Whether the bytes are one run, in order.
   bool is_dense() const;
+  bool is_one_loop() const { return loops_.size() == 1; }
 
   // How each run lies to the one before it in the stream, from the best case to the worst.
   enum class Order : std::uint8_t {

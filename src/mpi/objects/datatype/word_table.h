@@ -37,6 +37,7 @@ struct WordTable {
     std::size_t skipped = first_word % all.size();
     for (std::size_t left = stream.size() / kWordBytes; left > 0; item += stride, skipped = 0) {
       const auto words = all.subspan(skipped, std::min(all.size() - skipped, left));
+#pragma GCC unroll 4
       for (const std::int32_t displacement : words) {
         Direction::move(item + displacement, next, kWordBytes);
         next += kWordBytes;
