@@ -97,3 +97,8 @@ The job is `--steps 3 --warmup 0 --late-every 3 --late-ms 600 --collectors 2 --b
 So the tail grew, probably by what was in flight to the second collector. **A flow that needs large loans even with ample credit now loses it** until its burst ends, since a flood gains nothing from it.
 A unit test holds such a flood to the old 10 MiB. This was not run on the machines again. On the namespaces it costs nothing: 27.5, 28.2 and 25.5 ms, against 29.4, 27.6 and 26.9 without it, and
 31.2, 31.2 and 29.2 at `bd9037a`. That is less gain than the namespaces showed earlier. The host was far busier, and we did not look for another cause.
+
+## The roofline of the collector's machine
+
+[On 48 machines](third-thousand.md#the-main-job-on-48-machines-of-8-cores) the lead was only 1.07, with four fifths of a step in the intake. The question for real machines: what limits the collector's machine, and how near is
+the intake to that of bare sockets in the same sitting? One host has no tunnels, so it cannot say. 16 machines of 8 cores with `--burst 12` bring the collector the same 8 MB a step.
