@@ -102,3 +102,8 @@ A unit test holds such a flood to the old 10 MiB. This was not run on the machin
 
 [On 48 machines](third-thousand.md#the-main-job-on-48-machines-of-8-cores) the lead was only 1.07, with four fifths of a step in the intake. The question for real machines: what limits the collector's machine, and how near is
 the intake to that of bare sockets in the same sitting? One host has no tunnels, so it cannot say. 16 machines of 8 cores with `--burst 12` bring the collector the same 8 MB a step.
+
+Bare sockets took in a long stream at 448 and 477 MB/s there, and Sluice its results at 461. The collector's machine was 57% idle, and the tunnel's one thread used 45% of a core. So the limit lies outside the
+machine, presumably in its virtual network card. A step took 19.2 to 21.8 ms in four runs, of which the 7.7 MB from other machines need 16.6, and MPICH's took 29.6 to 31.3.
+
+**So 16 machines do not show the loss.** What 48 add is relays, and a third of the credit for each flow. The next question, for 48 machines: which of those costs the time, or are bare sockets as slow there?
