@@ -191,11 +191,6 @@ bool LaneKeeper::needs_looks(const Slot& slot) const {
 
 void LaneKeeper::begin_drain(Time now) {
   drain_began_ = now_ = std::max(now_, now);
-  // A credit carries TCP's acknowledgement of what a blocked lane has left in its socket.
-  const std::uint64_t unread = board_.blocked.load() | board_.unread.load();
-  for (const Slot& slot : slots_) {
-    if (unread & SharedSet::bit(number_of(slot))) shared(slot).credit_is_due.store(true);
-  }
   board_.unsent.add_all(pump_.held_slots());  // the far ends need their credit now
   for (Slot& slot : slots_) slot.is_draining = !has_drained(slot);
   deadline_ = now_;
