@@ -135,10 +135,13 @@ void LaneKeeper::advance(Time now) {
     if (is_look && slot.life > 0) look_at(slot);
     if (slot.state == Slot::State::kFree) continue;
     if (board_.unusable.load() & SharedSet::bit(number_of(slot))) close(slot);
+    if (wire_.job_is_stopped()) close_if_blocked(slot);
     go_on_closing(slot);
     if (deadline_ == kNever && needs_looks(slot)) deadline_ = next_look_;
     slot.is_draining = slot.is_draining && !has_drained(slot);
-    if (slot.is_draining) deadline_ = std::min(deadline_, next_drain_look(drain_began_, now_));
+  }
+  if (wire_.job_is_stopped() && pump_.held_slots() != 0) {
+    deadline_ = std::min(deadline_, next_drain_look(drain_began_, now_));
   }
 }
 
@@ -210,6 +213,15 @@ bool LaneKeeper::has_drained(const Slot& slot) {
   }
   return lane.acknowledged.load() == lane.sent.load() ||
          !sockets_.has_bytes_in_flight(number_of(slot));
+}
+
+// Nobody reads a blocked lane's socket, so the far end's drain would get no credit, and the kernel
+// delays its acknowledgement of unread bytes. A barrier may even be waiting for the resume.
+void LaneKeeper::close_if_blocked(Slot& slot) {
+  if (!(board_.blocked.load() & pump_.held_slots() & SharedSet::bit(number_of(slot)))) return;
+  SLUICE_MARK("lane: one was blocked during a stop");
+  shared(slot).has_met_overflow.store(true);
+  close(slot);
 }
 
 void LaneKeeper::add_undrained_machines(std::vector<NodeId>& machines) const {

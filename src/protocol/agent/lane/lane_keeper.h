@@ -123,6 +123,7 @@ class LaneKeeper final : public LaneEnds {
   void look_at(Slot& slot);
   bool needs_looks(const Slot& slot) const;
   bool has_drained(const Slot& slot);
+  void close_if_blocked(Slot& slot);
   void close(Slot& slot);
   void go_on_closing(Slot& slot);
   bool is_visited(const Slot& slot, LaneVisit::Purpose purpose) const;

@@ -34,7 +34,8 @@ void LaneKeeper::go_on_closing(Slot& slot) {
     send_end(slot.name.peer, {slot.id, *delivered, shared(slot).has_met_overflow.load()});
   }
   const bool is_being_filled = is_visited(slot, Purpose::kFilling);
-  if (slot.rest && slot.state != kGone && give_rest_to_flow(slot)) {
+  // A flow sends nothing during a stop, and the whole job would wait while the rest was copied.
+  if (slot.rest && slot.state != kGone && !wire_.job_is_stopped() && give_rest_to_flow(slot)) {
     is_damaged_ = is_damaged_ || (!is_being_filled && !slot.unfinished.empty());
     if (is_damaged_) return;
     const Slot::State before = slot.state;
