@@ -108,7 +108,7 @@ struct SharedLane {
   Scrambled<LaneDelivery, 8> delivery;
   std::uint32_t arrivals_begin;
   std::uint32_t arrivals_end;
-  Flag has_met_overflow;
+  Flag has_met_overflow;  // or was blocked in the stop that followed one
 
   std::uint64_t delivered() const { return delivery.load().position(); }
   // For the agent, while nobody else is in the slot. `life` goes on.

@@ -2,13 +2,15 @@
 
 #include <gtest/gtest.h>
 
+#include "quiet_lanes.h"
+
 namespace sluice {
 namespace {
 
 using namespace std::chrono_literals;
 
 // Machine 0 of two, with one rank each and a lane between them. The test plays the far end.
-class StandingIn : public testing::Test, LaneWire, LaneSockets {
+class StandingIn : public testing::Test, protected QuietLanes {
  protected:
   StandingIn() {
     memory_.lane(0).start_afresh();
@@ -48,46 +50,17 @@ class StandingIn : public testing::Test, LaneWire, LaneSockets {
  private:
   static constexpr LaneTicket kTicket{.peer = 1, .life = 1};
 
-  std::optional<std::size_t> write(int, ConstBytes first, ConstBytes second) override {
-    return first.size() + second.size();
-  }
   std::optional<std::size_t> read(int, Bytes room) override {
     std::ranges::copy(arrivals_, room.begin());
     return std::exchange(arrivals_, {}).size();
   }
   std::uint64_t poll(std::uint64_t) override { return arrivals_.empty() ? 0 : 1; }
-  Intake reserve_in_inbox(int, const PacketHeader&, std::size_t) override {
-    return Intake::kReserved;
-  }
   bool commit_to_inbox(const PacketHeader&, ConstBytes) override { return ++delivered_ > 0; }
-  void withdraw_from_inbox(const PacketHeader&) override {}
-  std::uint32_t delivered_by_agent(RankId) const override { return 0; }
-  PoolPressure pool_pressure() const override { return PoolPressure::kLow; }
-  bool job_is_stopped() const override { return false; }
-  void show(LaneVisit) override {}
-  void wake_senders() override {}
-  void wake_agent() override {}
 
-  bool adopt(ConnectionId, std::vector<LaneTicket>) override { return true; }
-  void reset(int) override {}
-  void announce_changes() override {}
-  bool has_bytes_in_flight(int) override { return false; }
-  bool is_shown_by_a_rank(LaneVisit) const override { return false; }
-  std::optional<bool> revoke_commit(int) override { return true; }
-  void withdraw_for_pump(int) override {}
-  void on_deserted(int) override {}
   void watch(bool is_watching) override { is_watching_ = is_watching; }
   bool has_rank_with_tasks() const override { return has_tasks_; }
-  void call_for_help() override {}
-
-  struct alignas(kApart) Block {
-    std::array<std::byte, kApart> bytes;
-  };
 
   const JobShape shape_{.ranks = 2, .nodes = 2};
-  const LaneLimits limits_{.slots = 1, .window_bytes = 32 * kKiB};
-  std::vector<Block> blocks_{LaneMemory::bytes_for(limits_) / kApart + 1};
-  LaneMemory memory_{limits_, reinterpret_cast<std::byte*>(blocks_.data())};
   LanePump pump_{shape_, 0, memory_, *this};
   StandIn stand_in_{memory_, pump_, *this, *this};
   std::vector<std::byte> arrivals_;

@@ -1,0 +1,80 @@
+// What becomes of a lane during a stop.
+#include "../connection/broker_pair.h"
+#include "../flow/test_cluster.h"
+#include "quiet_lanes.h"
+
+namespace sluice::testing {
+namespace {
+
+struct End final : QuietLanes {
+  void serve(Machine& machine) { machine.open_lanes(memory_, *this, *this); }
+  void block() { memory_.board().blocked.add(0); }
+  bool is_open() const { return memory_.board().open.load() != 0; }
+
+  bool job_is_stopped() const override { return is_stopped; }
+  void on_deserted(int) override { has_handed_over = true; }
+
+  bool is_stopped = false;
+  bool has_handed_over = false;  // the rest of its ring, to the flow
+};
+
+// Two machines with a rank each, and an open lane between them.
+class KeepingLanes : public ::testing::Test {
+ protected:
+  KeepingLanes() {
+    for (const NodeId node : {0, 1}) cluster[node].machine.open_broker(sockets);
+    near.serve(cluster[0].machine);
+    far.serve(cluster[1].machine);
+    cluster.send(1, 0, 100, 8);
+    cluster.run(10ms);
+  }
+
+  // Machine 1 is frozen, so the stop lasts until it wakes.
+  void stop() {
+    cluster[1].is_frozen = near.is_stopped = true;
+    cluster[0].machine.on_overflow(0, cluster.now);
+    cluster[0].machine.advance(cluster.now);
+    cluster.run(1ms);
+  }
+
+  BrokerEnd sockets{0};
+  End near, far;
+  TestCluster cluster{{.shape = {.ranks = 2, .nodes = 2}}};
+};
+
+TEST_F(KeepingLanes, AStopAloneClosesNone) {
+  stop();
+  cluster.run(5ms);
+  EXPECT_TRUE(near.is_open());
+}
+
+TEST_F(KeepingLanes, ABlockedLaneStaysOpenWhileTheJobRuns) {
+  near.block();
+  cluster[0].machine.advance(cluster.now);
+  EXPECT_TRUE(near.is_open());
+}
+
+TEST_F(KeepingLanes, ALaneThatBlocksDuringAStopIsClosedAtOnce) {
+  stop();
+  ASSERT_TRUE(near.is_open());
+  near.block();
+  EXPECT_LE(cluster[0].machine.deadline(), cluster.now + 250us);
+  cluster.run(500us);
+  EXPECT_FALSE(near.is_open());
+}
+
+TEST_F(KeepingLanes, TheRestOfAClosedLaneWaitsForTheResume) {
+  stop();
+  near.block();
+  cluster.run(1ms);
+  cluster[1].is_frozen = false;
+  cluster.run(20ms);
+  EXPECT_TRUE(far.has_handed_over);
+  EXPECT_FALSE(near.has_handed_over);
+  near.is_stopped = false;
+  cluster[0].machine.advance(cluster.now);
+  EXPECT_TRUE(near.has_handed_over);
+}
+
+}  // namespace
+}  // namespace sluice::testing
