@@ -1,6 +1,7 @@
 #include "fortran/packing.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 namespace sluice::fortran {
@@ -16,21 +17,23 @@ struct PackedCopy {
 // so an entry may be out of date. It then stays unread until its address is packed into again.
 class PackedCopies {
  public:
-  PackedCopy* find(const void* address) {
-    auto* const found = std::ranges::find(entries_, address, &PackedCopy::address);
-    return found == entries_.end() ? nullptr : found;
+  // If this is inlined, GCC asks for the thread's variable anew for each entry.
+  [[gnu::noinline]] PackedCopy* find(const void* address) {
+    const auto used = std::span(entries_).first(std::min(places_taken_, entries_.size()));
+    const auto found = std::ranges::find(used, address, &PackedCopy::address);
+    return found == used.end() ? nullptr : &*found;
   }
 
   void add(const void* address) {
     PackedCopy* entry = find(address);
     if (!entry) entry = find(nullptr);
-    if (!entry) entry = &entries_[evictions_++ % entries_.size()];
+    if (!entry) entry = &entries_[places_taken_++ % entries_.size()];
     *entry = {address};
   }
 
  private:
   std::array<PackedCopy, 16> entries_;
-  std::size_t evictions_ = 0;
+  std::size_t places_taken_ = 0;
 };
 
 thread_local PackedCopies packed_copies;
