@@ -151,6 +151,7 @@ void MPII_Request_keep_copies(MPI_Request handle, BufferCopies* copies) {
 
 RequestIdentity MPII_Request_identify(MPI_Request handle) {
   Call call("a nonblocking call", Call::CheckLater());
+  call.allow_batch();  // or it would end the row of the MPI_Isend that it follows
   const Request* request = Request::find(call, handle);
   return {handle, request ? request->serial : 0, request && request->done()};
 }
