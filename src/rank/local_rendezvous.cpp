@@ -27,6 +27,7 @@ void LocalRendezvous::on_unhurried(std::int32_t index, const PacketHeader& heade
   if (header.has(kRendezvous) && header.amount >= kWorthASystemCall) {
     only_receiver_ = announced_bytes_ == 0 || only_receiver_ == index + 1 ? index + 1 : 0;
     announced_bytes_ += header.amount;
+    program_is_sending_ |= !is_from_window_server(header.envelope());
     const bool is_exchange = announced_bytes_ > header.amount && only_receiver_ == 0;
     const bool are_far_halos =
         is_exchange && !header.has(kCollectiveLane) && copier_.has_far_peer();
@@ -67,6 +68,7 @@ void LocalRendezvous::volunteer() { show(!is_too_much_, only_receiver_); }
 
 void LocalRendezvous::end_spell() {
   announced_bytes_ = 0;
+  program_is_sending_ = false;
   extra_patience_ = {};
   absences_.on_spell_over();
   show(!is_too_much_ && !absences_.next_may_be_long(), 0);
@@ -87,7 +89,7 @@ bool LocalRendezvous::accepts_help_from(std::int32_t sender, std::size_t bytes) 
     return true;
   // Not in an exchange, where both cores have a copy to make already.
   return board.copies_for.load(std::memory_order_relaxed) == attachment_.index() + 1 &&
-         announced_bytes_ == 0;
+         !program_is_sending_;
 }
 
 bool LocalRendezvous::read(std::int32_t index, std::uint64_t address, Bytes out) {
