@@ -566,3 +566,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LT1 | A rank now has a lane of its own, up to four. So with the eight ranks of `ranks_that_are_stopped_in_a_lane_hold_up_no_other` no stopped rank sent on the lane of the pair that must go on. The test then failed once, with all steps in time but only 9 lanes closed, where it demands over 10 as proof that it has met its case. It now has ten ranks, so that one on each machine shares that lane, as before. The simulator draws how many lanes two machines may have, so that its ranks still share them | **As strict.** The load was changed after a failure, but the old one no longer met its case: with four lanes, only a fifth rank shares the first one's. Limits, pauses, seed and checks are the same, and more ranks are stopped. It passed when we ran it. Hosts with 8 or 9 cores no longer run it. |
 | LT2 | The long spin went from 2 to 4 ms. So that ranks still fall asleep in them, the pauses of `wakeups.cpp` reach 5 ms and not 3, and those of the scene `sleepers` last 5 ms and not 2 | **As strict.** With the old pauses a rank would seldom have fallen asleep, so the tests would have passed without meeting their case. A given end of a spin is now met by three fifths as many pauses. |
 | HA1 | `LockKind::kSharedAhead` is gone, since a reader now queues and then asks to pass. The simulator's readers send `kJumpQueue` after half of their queued requests, where half used to ask with that kind. The unit test of `LockWord` makes the same two checks through `try_lock_for_queue`. No check or limit has changed | **As strict.** The same two states of the word are checked, and the simulator's readers pass as often as before. They ask only once, so the repeated asking during a pause is tested only by `mpi.windows`. |
+| CL1 | The simulator's check that no address leaves a machine reads the first word of a request-to-send's payload, which may now [enclose data](calls-in-a-node.md#synchronous-sends) behind that word. It had not failed | As strict, in its author's view; nobody else has reviewed it. The word is the only place for an address, and the receiver refuses any length but that of the data. |

@@ -14,6 +14,7 @@ program survey
   outgoing = self
   call measure('allreduce.8', 0, 0, 0)
   call measure('isend_irecv.240', side, 1, 1)
+  call measure('isend_irecv.240.x12', side, 1, 12)
   call measure('swap.plane.14400', side, side, 1)
   call measure('swap.section_x.57600', 4, side, side)
   call measure('swap.section_y.57600', side, 4, side)
@@ -28,7 +29,7 @@ contains
   ! Moves the corner of the cube that ends at (x, y, z), or sums one number if that is empty.
   subroutine take_turn(x, y, z)
     integer, intent(in) :: x, y, z
-    integer :: requests(2)
+    integer :: requests(2 * side), line
     real(8) :: term, total
     turn = mod(turn + 1, 1024)
     if (x == 0) then
@@ -39,9 +40,11 @@ contains
     end if
     outgoing(x, y, z) = self + turn
     if (y == 1) then
-      call MPI_Irecv(incoming, x, MPI_REAL, peer, 0, world, requests(1), error)
-      call MPI_Isend(outgoing, x, MPI_REAL, peer, 0, world, requests(2), error)
-      call MPI_Waitall(2, requests, MPI_STATUSES_IGNORE, error)
+      do line = 1, z
+        call MPI_Irecv(incoming(1, 1, line), x, MPI_REAL, peer, 0, world, requests(line), error)
+        call MPI_Isend(outgoing(1, 1, line), x, MPI_REAL, peer, 0, world, requests(z + line), error)
+      end do
+      call MPI_Waitall(2 * z, requests, MPI_STATUSES_IGNORE, error)
     else
       call MPI_Sendrecv(outgoing(:x, :y, :z), x * y * z, MPI_REAL, peer, 0, incoming(:x, :y, :z), &
                         x * y * z, MPI_REAL, peer, 0, world, MPI_STATUS_IGNORE, error)

@@ -143,6 +143,7 @@ bool MPII_Comm_exists(MPI_Comm handle) { return is_running() && Communicator::fi
 
 void MPII_Request_keep_copies(MPI_Request handle, BufferCopies* copies) {
   Call call("a nonblocking call", Call::CheckLater());
+  call.allow_batch();
   if (NullPeerHandle::is_one(handle)) return delete copies;
   Request& request = Request::from(call, handle);
   copies->earlier = std::move(request.copies);

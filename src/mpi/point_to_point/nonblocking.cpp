@@ -151,6 +151,8 @@ int start_all(const char* function, MPI_Request* handles, int count) {
       throw;
     }
     call.check_job();
+    // Several leave together as it is.
+    if (count == 1 && Request::from(call, *handles).is_send_or_receive()) call.allow_batch();
   });
 }
 

@@ -70,6 +70,10 @@ struct Request {
   // If the program has freed it already, returns it, since its free callback is now due.
   static std::optional<GeneralizedRequest> complete_generalized(Call& call, MPI_Request handle);
 
+  bool is_send_or_receive() const {
+    return std::holds_alternative<SendRequest>(work) ||
+           std::holds_alternative<ReceiveRequest>(work);
+  }
   void start(Call& call);
   void on_start_refused();
   void cancel(Call& call);
