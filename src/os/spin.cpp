@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/knob.h"
 #include "os/clock.h"
 
 namespace sluice::os {
@@ -35,6 +36,7 @@ constexpr Duration kRecurrenceWithin = 10ms;
 }  // namespace
 
 Duration WaitHistory::spin_limit(Time now) const {
+  if (knob('c')) return 40ms;
   if (now < abstains_until_) return kShortSpin;
   if (now >= crowded_until_) return typical_wait_ < kLongWait ? kLongSpin : kShortSpin;
   return typical_wait_ < kLongWaitWhenCrowded ? kLongSpinWhenCrowded : kShortSpin;
@@ -79,7 +81,7 @@ bool Spin::goes_on(Time now) {
     const Time before = os::now();  // the caller's reading may be from before its own work
     sched_yield();
     see(os::now());
-    history_.on_yield(before, last_seen_);
+    if (!knob('a') || last_seen_ < history_.crowded_until_) history_.on_yield(before, last_seen_);
   }
   return true;
 }

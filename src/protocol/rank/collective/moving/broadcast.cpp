@@ -82,6 +82,9 @@ Step spread(Operation& op, View data, int parent, const Branches& children) {
 Step spread_from(Operation& op, View data, int root) {
   if (data.bytes() <= op.tuning().short_bytes)
     return spread_whole(op, data, root, Tree::Width::kWide);
+  if (knob('k') == 1) return spread_whole(op, data, root, Tree::Width::kWide);
+  if (knob('k') == 2) return spread_in_stripes(op, data, root);
+  if (knob('k') == 3) return spread_long(op, data, root);
   // So much is pushed without a rendezvous, and over a few hops pieces would gain nothing.
   if (data.bytes() <= op.tuning().fan_out_bytes && op.team().sites() > 1 &&
       are_all_sites_peers(op.team())) {

@@ -22,6 +22,7 @@ NothingToCombine nothing_to_combine;
 // Peers cross the network half as often as halving does. But they carry whole vectors, which the
 // ranks of a site would share.
 bool is_short(const Operation& op, const View& input) {
+  if (knob('n')) return knob('n') == 1;
   const int factor = has_only_peers(op.team()) ? 8 : are_all_sites_peers(op.team()) ? 3 : 1;
   return input.bytes() <= factor * op.tuning().short_bytes;
 }

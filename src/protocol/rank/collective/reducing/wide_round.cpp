@@ -22,7 +22,7 @@ int round_width(const Operation& op, const Slicing& slicing, int part) {
   // A round that begins within a site ends there, or more data would cross between machines.
   const int site = op.team().site(0).size();
   const int most =
-      part < site ? std::min(op.tuning().local_radix, site / part) : op.tuning().machine_radix;
+      part < site ? std::min(op.tuning().local_radix, site / part) : knob('h') ? knob('h') : op.tuning().machine_radix;
   int width = 2;
   for (int wider = 4; wider <= std::min(most, kMostWidth); wider *= 2) {
     const int ranks = part * wider;
