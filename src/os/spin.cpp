@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/knob.h"
 #include "os/clock.h"
 
 namespace sluice::os {
@@ -36,7 +35,6 @@ constexpr Duration kRecurrenceWithin = 10ms;
 }  // namespace
 
 Duration WaitHistory::spin_limit(Time now) const {
-  if (knob('c')) return 40ms;
   if (now < abstains_until_) return kShortSpin;
   if (now >= crowded_until_) return typical_wait_ < kLongWait ? kLongSpin : kShortSpin;
   return typical_wait_ < kLongWaitWhenCrowded ? kLongSpinWhenCrowded : kShortSpin;
@@ -81,7 +79,7 @@ bool Spin::goes_on(Time now) {
     const Time before = os::now();  // the caller's reading may be from before its own work
     sched_yield();
     see(os::now());
-    if (!knob('a') || last_seen_ < history_.crowded_until_) history_.on_yield(before, last_seen_);
+    history_.on_yield(before, last_seen_);
   }
   return true;
 }

@@ -1,6 +1,5 @@
 #include "rank/spinning.h"
 
-#include "base/knob.h"
 #include "os/clock.h"
 #include "os/spin.h"
 #include "rank/loose_binding.h"
@@ -41,7 +40,7 @@ void spin_then_sleep(const Attachment& attachment, FunctionRef<bool()> has_news,
                      FunctionRef<bool()> help, FunctionRef<void()> sleep) {
   thread_local os::WaitHistory history;
   thread_local LooseBinding binding(attachment.facts().bound_to);
-  const bool lends_core = !knob('b') && attachment.facts().cores == shm::CoreSupply::kForRanks;
+  const bool lends_core = attachment.facts().cores == shm::CoreSupply::kForRanks;
   binding.before_spin();
   for (SpinEnd end = SpinEnd::kHasHelped; end == SpinEnd::kHasHelped;) {
     os::Spin spin(history);

@@ -1,7 +1,6 @@
 // The sizes at which collectives change algorithm. None of them affects a result.
 #pragma once
 
-#include "base/knob.h"
 #include "protocol/rank/base/requests.h"
 
 namespace sluice::collective {

@@ -68,11 +68,11 @@ Step alltoall_bundled(Operation& op, const Blocks& input, const Blocks& output) 
 // At each shift every rank has a different target, so nobody is swamped.
 Step alltoall_direct(Operation& op, const Blocks& input, const Blocks& output, bool skips_empty) {
   const bool may_be_short = !output.is_uniform();
-  Transfers transfers(op, 2 * (knob('v') ? knob('v') : op.tuning().window));
+  Transfers transfers(op, 2 * op.tuning().window);
   transfers.wait_for_receivers();
   for (int shift = 1; shift < op.size(); ++shift) {
-    const int source = knob('x') ? op.self() ^ (knob('x') == 1 ? shift : op.size() - shift) : (op.self() + op.size() - shift) % op.size();
-    const int target = knob('x') ? source : (op.self() + shift) % op.size();
+    const int source = (op.self() + op.size() - shift) % op.size();
+    const int target = (op.self() + shift) % op.size();
     const bool receives = !skips_empty || output.partition().bytes(source) > 0;
     const bool sends = !skips_empty || input.partition().bytes(target) > 0;
     if (receives || sends) co_await transfers.room_for(2);
@@ -121,7 +121,6 @@ Step alltoall(Operation& op, const Blocks& input, const Blocks& output) {
     co_return;
   }
   co_await limit_run_ahead(op);
-  if (knob('s')) { co_await alltoall_by_sites(op, input, output); co_return; }
   bool skips_empty = false;
   if (!output.is_uniform() && op.size() >= op.tuning().window) {
     co_await agree_on_empty_blocks(op, input, output, skips_empty);

@@ -7,7 +7,7 @@ namespace {
 
 int sites_in_a_round(const Operation& op, std::uint64_t block_bytes) {
   const int widest = op.team().widest_site();
-  const std::uint64_t fitting = kb('s', op.tuning().segment_bytes / 2) / (widest * block_bytes);
+  const std::uint64_t fitting = op.tuning().segment_bytes / 2 / (widest * block_bytes);
   return static_cast<int>(std::min<std::uint64_t>(fitting, op.team().sites()));
 }
 

@@ -52,7 +52,9 @@ bool is_worth_stripes(const Operation& op, const View& data) {
   const int width = team.site(0).size();
   const std::uint64_t round_bytes = width * op.tuning().stripe_bytes;
   const std::uint64_t hops = std::bit_width(static_cast<unsigned>(team.sites()));
-  const std::uint64_t least = team.sites() <= kFewSites ? round_bytes / 2 : 2 * hops * round_bytes;
+  const std::uint64_t least = team.sites() <= kFewSites
+                                  ? std::max(round_bytes / 2, 4 * op.tuning().stripe_bytes)
+                                  : 2 * hops * round_bytes;
   return team.sites() > 1 && width > 1 && width <= op.tuning().window && data.bytes() >= least &&
          team.has_equal_sites();
 }
@@ -82,9 +84,6 @@ Step spread(Operation& op, View data, int parent, const Branches& children) {
 Step spread_from(Operation& op, View data, int root) {
   if (data.bytes() <= op.tuning().short_bytes)
     return spread_whole(op, data, root, Tree::Width::kWide);
-  if (knob('k') == 1) return spread_whole(op, data, root, Tree::Width::kWide);
-  if (knob('k') == 2) return spread_in_stripes(op, data, root);
-  if (knob('k') == 3) return spread_long(op, data, root);
   // So much is pushed without a rendezvous, and over a few hops pieces would gain nothing.
   if (data.bytes() <= op.tuning().fan_out_bytes && op.team().sites() > 1 &&
       are_all_sites_peers(op.team())) {

@@ -26,7 +26,7 @@ Step await_invitations(Operation& op, const Branches& children) {
 }  // namespace
 
 Step lead_site(Operation& op, View data, const Pipeline& pipeline) {
-  const Pieces crossing(data, kb('m', op.tuning().crossing_bytes));
+  const Pieces crossing(data, op.tuning().crossing_bytes);
   const Pieces local(data, op.tuning().fan_out_piece());
   Transfers receives(op, kPiecesPosted);
   Transfers invitations(op, kPiecesPosted / kPiecesPerInvitation + 2);

@@ -35,7 +35,7 @@ Step spread_in_stripes(Operation& op, View data, int root) {
   const RankRange site = op.team().site(op.team().own_site());
   const int width = site.size();
   const int index = op.self() - site.first;
-  const Pieces pieces(data, kb('m', op.tuning().stripe_bytes));
+  const Pieces pieces(data, op.tuning().stripe_bytes);
   const bool chain = pieces.count() / width >= static_cast<std::uint64_t>(op.team().sites());
   const Lane stripe(op.team(), root, chain ? 1 : 2);
   Transfers arrivals(op, 2);

@@ -58,7 +58,7 @@ class Round {
 
 Slicing::Slicing(const Operation& op, std::size_t segment_bytes, const Reduction& reduction)
     : element_bytes_(reduction.element_bytes()), elements_(segment_bytes / element_bytes_) {
-  const std::size_t slices = std::min(elements_, segment_bytes / kb('j', op.tuning().slice_bytes));
+  const std::size_t slices = std::min(elements_, segment_bytes / op.tuning().slice_bytes);
   most_owners_ = power_of_two_below(std::clamp<std::size_t>(slices, 1, kMostOwners));
 }
 
@@ -75,7 +75,6 @@ Slice Slicing::slice(int owner, int owners) const {
 Step reduce_to_owners(Operation& op, const Slicing& slicing, View input, std::byte* work,
                       Reduction& reduction) {
   Transfers sends(op, kMostTransfers);
-  if (knob('w')) sends.wait_for_receivers();
   Transfers receives(op, 1);
   const std::byte* held = input.packed(work);
   for (int part = 1, width = 0; part < op.size(); part *= width) {
@@ -110,7 +109,6 @@ Step spread_from_owners(Operation& op, const Slicing& slicing, std::byte* work) 
     parts[rounds + 1] = parts[rounds] * round_width(op, slicing, parts[rounds]);
   }
   Transfers sends(op, kMostTransfers);
-  if (knob('w')) sends.wait_for_receivers();
   Transfers receives(op, kMostTransfers);
   while (rounds-- > 0) {
     const int part = parts[rounds];

@@ -22,8 +22,10 @@ NothingToCombine nothing_to_combine;
 // Peers cross the network half as often as halving does. But they carry whole vectors, which the
 // ranks of a site would share.
 bool is_short(const Operation& op, const View& input) {
-  if (knob('n')) return knob('n') == 1;
-  const int factor = has_only_peers(op.team()) ? 8 : are_all_sites_peers(op.team()) ? 3 : 1;
+  const Team& team = op.team();
+  int factor = 1;
+  if (are_all_sites_peers(team)) factor = team.sites() > 1 && team.sites() <= kMostPeers ? 5 : 3;
+  if (has_only_peers(team)) factor = 8;
   return input.bytes() <= factor * op.tuning().short_bytes;
 }
 
