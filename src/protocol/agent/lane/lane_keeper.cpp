@@ -187,7 +187,11 @@ void LaneKeeper::look_at(Slot& slot) {
 // An agent that sleeps does not learn that a rank has sent something. But it wakes every 50 ms
 // anyway; see FreezeWatch.
 bool LaneKeeper::needs_looks(const Slot& slot) const {
-  if (slot.state != Slot::State::kOpen) return slot.state != Slot::State::kFree;
+  if (slot.state != Slot::State::kOpen) {
+    // The far end's kLaneEnd and a resume wake the agent, but a rank that leaves the lane does not.
+    const bool may_hand_over = slot.rest && !wire_.job_is_stopped();
+    return !has_finalized_ && (may_hand_over || is_visited(slot, LaneVisit::Purpose::kPumping));
+  }
   const SharedLane& lane = shared(slot);
   return lane.reserved.load() != lane.acknowledged.load() || lane.delivered() != lane.told.load();
 }

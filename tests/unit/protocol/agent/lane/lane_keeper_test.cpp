@@ -1,4 +1,4 @@
-// What becomes of a lane during a stop.
+// What becomes of a lane during a stop, and while it closes.
 #include "../connection/broker_pair.h"
 #include "../flow/test_cluster.h"
 #include "quiet_lanes.h"
@@ -9,6 +9,7 @@ namespace {
 struct End final : QuietLanes {
   void serve(Machine& machine) { machine.open_lanes(memory_, *this, *this); }
   void block() { memory_.board().blocked.add(0); }
+  void spoil() { memory_.board().unusable.add(0); }
   bool is_open() const { return memory_.board().open.load() != 0; }
 
   bool job_is_stopped() const override { return is_stopped; }
@@ -61,6 +62,22 @@ TEST_F(KeepingLanes, ALaneThatBlocksDuringAStopIsClosedAtOnce) {
   EXPECT_LE(cluster[0].machine.deadline(), cluster.now + 250us);
   cluster.run(500us);
   EXPECT_FALSE(near.is_open());
+}
+
+TEST_F(KeepingLanes, TheAgentSleepsWhileAClosedLaneWaitsForItsFarEnd) {
+  cluster[1].is_frozen = true;
+  near.spoil();
+  cluster[0].machine.advance(cluster.now);
+  ASSERT_FALSE(near.is_open());
+  int wake_ups = 0;
+  for (const Time end = cluster.now + 400ms; cluster.now < end; cluster.run(250us)) {
+    wake_ups += cluster[0].machine.deadline() <= cluster.now;
+  }
+  EXPECT_LT(wake_ups, 20);  // a look at the lane every 10 ms would make 40
+
+  cluster[1].is_frozen = false;
+  cluster.run(2ms);
+  EXPECT_TRUE(near.has_handed_over);
 }
 
 TEST_F(KeepingLanes, TheRestOfAClosedLaneWaitsForTheResume) {
