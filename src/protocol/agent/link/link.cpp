@@ -347,7 +347,10 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
   if (state_ == kResting) SLUICE_MARK("link: woke from its rest");
   if (!comes_up && !dials_crossed) ++context_.counters.reconnects;
   on_receipt(from_peer.receipt, now);
-  if (!is_up()) stream_.expect_first(from_peer.counter_origin);
+  if (!is_up()) {
+    stream_.expect_first(from_peer.counter_origin);
+    health_.on_moved(now);  // the wait for a first connection does not show that data cannot pass
+  }
 
   pinger_.meet(from_peer.incarnation);
   first_contact_.on_path_found();

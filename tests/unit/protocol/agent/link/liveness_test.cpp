@@ -254,6 +254,17 @@ TEST(LinkLiveness, FirstContactHasALongerLimit) {
   EXPECT_EQ(network.a->records.losses.size(), 1u);
 }
 
+// As a check-in does, if the start ends before its link has come up.
+TEST(LinkLiveness, ARecordMayWaitAnyTimeForTheFirstConnectionOnceTheStartIsOver) {
+  FakeNetwork network;
+  network.a->links.open_for_now(1);
+  network.a->send(100);
+  network.a->links.release(1);
+  suffer(network, Fault::kCutBoth, 35s, 30s);
+  EXPECT_FALSE(network.lost_anything());
+  EXPECT_TRUE(network.b->got_all_from(*network.a));
+}
+
 // Otherwise the limit at the end that hears would begin only when the other end has given up.
 TEST(LinkLiveness, HeartbeatsFromAPeerThatHearsNothingAreNoSignOfLife) {
   FakeNetwork network;
