@@ -194,6 +194,8 @@ void Health::on_heard(Time now) {
 void Health::tell_of_outage(Time now) {
   if (now < silence_.reaches(kShortestOutage) || context_.is_starting) return;
   if (reached_at_ < now - kMoment) return;
+  // It was over the limit when the first packet came. Old frames since then do not make it short.
+  if (hindsight_.is_open_for(silence_.since())) return;
   // A congested link may have stopped counting its peer's frames some seconds before the fault.
   const Duration whole = silence_.length(now);
   const Duration least =

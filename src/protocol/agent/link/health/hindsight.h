@@ -29,6 +29,7 @@ class Hindsight {
   Time verdict_due() const { return case_ ? case_->verdict_due : kNever; }
   void advance(Time now);
   bool is_open() const { return case_.has_value(); }
+  bool is_open_for(Time silent_since) const { return case_ && case_->silent_since == silent_since; }
   void close();
   // Also takes back a verdict that the same answer has just led to.
   void dismiss() {

@@ -87,6 +87,31 @@ TEST(LinkVerdict, AWitnessThatPausesStillTellsOfACutButNotOfItsPause) {
   }
 }
 
+// The other machines would leave such an outage out of their own silences, and survive the cut.
+TEST(LinkVerdict, OldBytesThatEndALongCutDoNotMakeAShortOneOfIt) {
+  for (const Duration length : {9500ms, 11500ms}) {
+    FakeNetwork network;
+    network.passes_datagrams = false;
+    network.delay = 10ms;
+    network.window = 512;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    network.b->send(60'000);
+    network.run(800ms);  // the frame crawls in, which is a sign of congestion
+    network.tamper = [&](NodeId from, std::size_t, Blob&) {
+      if (from == 1) network.delay = length;  // its next piece comes as the cut ends
+    };
+    while (network.delay != length) network.run(1ms);
+    network.tamper = nullptr;
+    network.delay = 10ms;
+    network.a->is_cut = network.b->is_cut = true;
+    network.run(length);
+    network.a->is_cut = network.b->is_cut = false;
+    network.run(2s);
+    EXPECT_EQ(network.a->records.outages.size(), length == 9500ms ? 1u : 0u);
+  }
+}
+
 TEST(LinkVerdict, ACutIsToldOfAlthoughThePeerSleepsThroughItsEnd) {
   for (const bool is_cut : {false, true}) {
     FakeNetwork network;
