@@ -34,6 +34,8 @@ class MatchingCheck {
         SIM_EXPECT(sent(id).cancelled || taker_.contains(id), "P1: message {} was lost", id);
       }
     }
+    message_of_.resize(receives_.size());
+    for (const auto& [id, index] : taker_) message_of_[index] = id;
     for (const auto& [id, index] : taker_) {
       check_causality(id, index);
       check_no_earlier_message(id, index);
@@ -131,13 +133,12 @@ class MatchingCheck {
   // cancelled, or its own message was sent, only after the later one was done.
   void check_no_earlier_receive(MessageId id, std::size_t index) const {
     const auto expect_closed = [&](std::size_t earlier, Tick open_until) {
-      SIM_EXPECT(earlier >= index || open_until < receives_[index].done ||
-                     !receives_[earlier].pattern.fits(envelope(id)),
-                 "P1: receive {} of rank {} overtook receive {} to message {}", index, rank_,
-                 earlier, id);
+      SIM_EXPECT(
+          open_until < receives_[index].done || !receives_[earlier].pattern.fits(envelope(id)),
+          "P1: receive {} of rank {} overtook receive {} to message {}", index, rank_, earlier, id);
     };
-    for (const auto& [other, earlier] : taker_) expect_closed(earlier, sent(other).started);
     for (std::size_t earlier = 0; earlier < index; ++earlier) {
+      if (const auto other = message_of_[earlier]) expect_closed(earlier, sent(*other).started);
       if (receives_[earlier].cancelled) expect_closed(earlier, receives_[earlier].cancel_called);
     }
   }
@@ -168,6 +169,7 @@ class MatchingCheck {
   std::vector<MessageId> messages_;  // all that were started for this rank
   std::map<Key, Stream> streams_;
   std::map<MessageId, std::size_t> taker_;
+  std::vector<std::optional<MessageId>> message_of_;  // the reverse, by receive
   std::vector<RankId> doubtful_sources_;
 };
 

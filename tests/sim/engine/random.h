@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <cstring>
 #include <initializer_list>
 #include <utility>
 #include <vector>
@@ -59,14 +60,16 @@ class Random {
     for (std::size_t i = items.size(); i > 1; --i) std::swap(items[i - 1], items[below(i)]);
   }
   void fill(Bytes out) {
-    std::uint64_t word = 0;
-    for (std::size_t i = 0; i < out.size(); ++i, word >>= 8) {
-      if (i % 8 == 0) word = next();
-      out[i] = static_cast<std::byte>(word);
-    }
+    for (; out.size() > 8; out = out.subspan(8)) fill_word(out.first(8));
+    if (!out.empty()) fill_word(out);
   }
 
  private:
+  void fill_word(Bytes out) {
+    const std::uint64_t word = next();
+    std::memcpy(out.data(), &word, out.size());
+  }
+
   std::uint64_t state_;
 };
 

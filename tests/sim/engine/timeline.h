@@ -44,7 +44,7 @@ class Timeline {
   struct Event {
     Instant when;
     std::uint64_t number;
-    std::function<void()> action;
+    std::size_t action;  // its place in actions_, so that the heap moves only plain numbers
 
     bool operator>(const Event& other) const {
       return when != other.when ? when > other.when : number > other.number;
@@ -54,6 +54,8 @@ class Timeline {
   bool tracing_;
   Instant now_{};
   std::vector<Event> heap_;
+  std::vector<std::function<void()>> actions_;
+  std::vector<std::size_t> free_places_;
   std::uint64_t events_added_ = 0;
   std::uint64_t events_run_ = 0;
   std::uint64_t digest_ = 0;
