@@ -22,14 +22,9 @@ file(GLOB suites CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */test_*
 list(FILTER suites EXCLUDE REGEX "test_(silence_limit|misjudged|restarts|join_restarts|edges|ssh).py$")
 sluice_job_tests(signals/misjudged Misjudged 1)
 sluice_job_tests(failures/silence_limit SilenceLimit 1)
-# Under a sanitizer, each of these keeps six ranks computing for some 350 s of processor time.
-set(for_imaging 1)
-if(SLUICE_SANITIZE)
-  set(for_imaging 4)
-endif()
-sluice_job_tests(restarts/restarts Losses ${for_imaging})
+sluice_job_tests(restarts/restarts Losses 1)
 sluice_job_tests(restarts/restarts Rules 1)
-sluice_job_tests(restarts/join_restarts Losses ${for_imaging})
+sluice_job_tests(restarts/join_restarts Losses 1)
 sluice_job_tests(restarts/join_restarts Rules 1)
 sluice_job_tests(restarts/edges OverSsh 1)
 sluice_job_tests(restarts/edges UnderJoin 1)
@@ -41,11 +36,12 @@ foreach(suite ${suites})
   string(REPLACE "test_" "launch." name ${module})
   cmake_path(GET suite PARENT_PATH subject)
   sluice_python_test(${name} ${subject}.${module} TIMEOUT 600 COST ${starts_early})
-  if(module MATCHES "slurm|_arrival|_start|_ending|_silence|signals|cold_network")
+  if(module MATCHES "slurm|_arrival|_start|_ending|_silence|signals|cold_network|series|interfaces")
     set_tests_properties(${name} PROPERTIES COST ${starts_first})
   endif()
 endforeach()
 set_tests_properties(launch.scale PROPERTIES RUN_SERIAL TRUE LABELS whole_machine)
+sluice_label_waiting_tests("Losses|launch.(check|confined|scale|stray_stores)$")
 if(SLUICE_SANITIZE)
   # Thousands of sanitized processes do not fit in memory, and others' faults are not ours.
   set_tests_properties(launch.scale launch.system_library launch.slurm
@@ -54,4 +50,22 @@ if(SLUICE_SANITIZE)
                        launch.slurm_pmix launch.slurm_frozen launch.slurm_nested launch.slurm_input
                        launch.slurm_wrappers launch.slurm_lost_agent launch.slurm_second_fault
                        PROPERTIES DISABLED TRUE)
+endif()
+
+# A sanitized stencil keeps six ranks computing for some 350 s of processor time. One test of losses
+# runs that, and the others have all of rtm sanitized but its stencil.
+if(SLUICE_SANITIZE)
+  get_target_property(sources rtm SOURCES)
+  sluice_test_program(quick_rtm ${sources})
+  find_package(PNG REQUIRED)
+  target_link_libraries(quick_rtm PRIVATE PNG::PNG CLI11::CLI11)
+  set_source_files_properties(${PROJECT_SOURCE_DIR}/examples/rtm/wavefield.cpp
+                              PROPERTIES COMPILE_OPTIONS "-O3;-fno-sanitize=all")
+  set(fully_sanitized launch.restarts.Losses.a_killed_rank)
+  get_property(losses DIRECTORY PROPERTY TESTS)
+  list(FILTER losses INCLUDE REGEX Losses)
+  list(REMOVE_ITEM losses ${fully_sanitized})
+  set_property(TEST ${losses} APPEND PROPERTY ENVIRONMENT TEST_RTM=$<TARGET_FILE:quick_rtm>)
+  set_tests_properties(${losses} PROPERTIES PROCESSORS 2)
+  set_tests_properties(${fully_sanitized} PROPERTIES PROCESSORS 4 COST ${starts_first})
 endif()

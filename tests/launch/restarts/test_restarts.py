@@ -13,7 +13,7 @@ import ssh_hosts
 from harness import LaunchTest, subject, wait_until
 from job_test import BUILD, SLUICE
 
-RTM = (BUILD / "examples/rtm", "--shots", 6, "--output", "/dev/null")
+RTM = (os.environ.get("TEST_RTM", BUILD / "examples/rtm"), "--shots", 6, "--output", "/dev/null")
 
 
 @functools.cache

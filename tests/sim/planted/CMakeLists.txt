@@ -7,7 +7,7 @@ foreach(bug ${bugs})
   file(READ ${bug} text)
   string(REGEX MATCH "\nin: ([^\n]*)\ncaught: ([^\n]*)" _ "${text}")
   set(source ${PROJECT_SOURCE_DIR}/src/protocol/${CMAKE_MATCH_1})
-  set(complaint ${CMAKE_MATCH_2})
+  set(complaint "seed [0-9]+: ${CMAKE_MATCH_2}")
 
   add_custom_command(
     OUTPUT ${name}.cpp
@@ -24,8 +24,11 @@ foreach(bug ${bugs})
     set(workload --windows)
   endif()
   # The complaint must be the checker's own: a crash or a failed invariant does not count.
-  add_test(NAME sim_planted_${name} COMMAND planted_${name} --seeds 20000 --jobs 4 --failures 30 ${workload})
+  # Once sed has seen it, the simulator's next line meets a closed pipe, which ends the run.
+  add_test(NAME sim_planted_${name}
+           COMMAND sh -c [["$@" | sed -E "/$0/q"]] ${complaint}
+                   $<TARGET_FILE:planted_${name}> --seeds 20000 --jobs 4 --failures 30 ${workload})
   set_tests_properties(sim_planted_${name} PROPERTIES
-    PASS_REGULAR_EXPRESSION "seed [0-9]+: ${complaint}" PROCESSORS 4 LABELS sim
+    PASS_REGULAR_EXPRESSION ${complaint} PROCESSORS 4 LABELS sim
     COST ${starts_early})
 endforeach()
