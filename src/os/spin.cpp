@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/knob.h"
 #include "os/clock.h"
 
 namespace sluice::os {
@@ -46,14 +45,14 @@ void WaitHistory::on_wait(Duration length) {
 }
 
 void WaitHistory::on_yield(Time began, Time ended) {
-  if (KNOB("NY",0) || ended - began < kLostSlice) return;
+  if (ended - began < kLostSlice) return;
   const bool has_recurred = began < abstains_until_ + kRecurrenceWithin;
   abstention_ = has_recurred ? std::min(2 * abstention_, kLongestAbstention) : Duration{};
   abstention_ = std::max(abstention_, kShortestAbstention);
   abstains_until_ = ended + abstention_;
 }
 
-void WaitHistory::on_crowded_out(Time now) { if (!KNOB("NC",0)) crowded_until_ = now + kCrowdingLasts; }
+void WaitHistory::on_crowded_out(Time now) { crowded_until_ = now + kCrowdingLasts; }
 
 // A wait that ends in the spin reads no clock for this.
 Spin::~Spin() {

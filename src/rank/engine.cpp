@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <sched.h>
 
-#include "base/knob.h"
 #include "base/wrapping.h"
 #include "os/spin.h"
 #include "rank/lane_waiter.h"
@@ -227,7 +226,7 @@ void Engine::leave_call() {
 [[gnu::noinline]] void Engine::leave_busy_call() try {
   // A message may as well stay in the inbox: if its receive comes soon, that saves it a copy.
   const auto can_wait = [&] {
-    return !tasks_.has_unfinished() && inbox_.next_kind() == PacketKind::kMessage && !(KNOB("RT",0) && inbox_.front() && inbox_.front()->header.has(kRendezvous));
+    return !tasks_.has_unfinished() && inbox_.next_kind() == PacketKind::kMessage;
   };
   Time next_look = kNever;
   if (!has_failed()) {

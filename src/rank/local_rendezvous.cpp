@@ -1,16 +1,15 @@
 #include "rank/local_rendezvous.h"
-#include "base/knob.h"
 
 namespace sluice {
 namespace {
 
 // Longer than a wake-up takes, and than the gaps between the calls of one exchange.
-#define kPatience std::chrono::microseconds(KNOB("PAT",50))
+constexpr Duration kPatience = std::chrono::microseconds(50);
 constexpr std::size_t kWorthASystemCall = 16 * kKiB;
 // More than this at a time leaves the caches, and the extra copy then costs more than it saves.
-#define kMostFromABusySender (KNOB("TWO",2048)*kKiB)
+constexpr std::size_t kMostFromABusySender = 2 * kMiB;
 // Between far cores both copies go through memory, which a machine full of halos soon saturates.
-#define kMostInFarHalos (std::min(1024L,KNOB("TWO",2048))*kKiB)
+constexpr std::size_t kMostInFarHalos = kMiB;
 constexpr Duration kPatiencePerByte = std::chrono::nanoseconds(1);  // in an exchange
 constexpr Duration kMostExtraPatience = std::chrono::milliseconds(2);
 

@@ -1,6 +1,5 @@
 #include "rank/socket_connections.h"
 
-#include <fcntl.h>
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
@@ -10,7 +9,6 @@
 #include <sys/ioctl.h>
 
 #include "base/check.h"
-#include "base/knob.h"
 #include "os/local_socket.h"
 #include "os/timer.h"
 
@@ -35,27 +33,6 @@ msghdr message_of(std::span<const Piece> pieces, std::array<iovec, kMostPieces>&
     vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
   }
   return {.msg_iov = vectors.data(), .msg_iovlen = pieces.size()};
-}
-
-// A trial: it is right only for messages of over one frame, and may raise SIGPIPE.
-ssize_t lend(int socket, std::span<const ConstBytes> pieces) {
-  static int ends[2];
-  static const int null = (pipe2(ends, O_NONBLOCK), fcntl(ends[0], F_SETPIPE_SZ, 512 * kKiB),
-                           open("/dev/null", O_WRONLY));
-  ssize_t total = 0;
-  for (const ConstBytes piece : pieces) {
-    const iovec vector{const_cast<std::byte*>(piece.data()), piece.size()};
-    if (piece.empty()) continue;
-    const ssize_t taken = piece.size() < 4 * kKiB ? write(ends[1], piece.data(), piece.size())
-                                                  : vmsplice(ends[1], &vector, 1, 0);
-    SLUICE_CHECK(taken == std::ssize(piece));
-    total += taken;
-  }
-  const ssize_t sent = splice(ends[0], nullptr, socket, nullptr, total, SPLICE_F_NONBLOCK);
-  const int error = errno;
-  if (sent < total) splice(ends[0], nullptr, null, nullptr, total, SPLICE_F_NONBLOCK);
-  errno = error;
-  return sent;
 }
 
 }  // namespace
@@ -264,7 +241,7 @@ std::optional<std::size_t> SocketConnections::write(ConnectionId id,
   }
   std::array<iovec, kMostPieces> vectors;
   const msghdr message = message_of(pieces, vectors);
-  const ssize_t bytes = KNOB("SP",0) && pieces[1].size() > 64*kKiB ? lend(socket.fd.get(), pieces) : sendmsg(socket.fd.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  const ssize_t bytes = sendmsg(socket.fd.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
   const int error = errno;
   busy_connection.store(0);
   if (job_is_stopped()) attachment_.wake_agent();  // its drain is waiting for this

@@ -5,7 +5,6 @@
 #include "protocol/rank/bulk/tcp_path.h"
 #include "protocol/rank/channel/receiving/receiver.h"
 #include "protocol/rank/channel/sending/sender.h"
-#include "base/knob.h"
 
 namespace sluice {
 
@@ -227,15 +226,13 @@ bool Endpoint::send_what_is_due() {
   const std::uint64_t sent_before = parts.channels.packets_sent();
   bool progressed = parts.receiver.plan();
   progressed |= std::exchange(parts.has_sent_to_self, false);
-  const auto emit = [&] { parts.channels.with_output().serve([&](Channel& channel) {
+  progressed |= parts.paths.advance();
+  parts.channels.with_output().serve([&](Channel& channel) {
     using enum Channels::OutputQueue::Sent;
     const std::uint64_t sent_before_turn = parts.channels.packets_sent();
     if (parts.receiver.emit(channel) && parts.sender.emit(channel)) return kAll;
     return parts.channels.packets_sent() == sent_before_turn ? kNothing : kSome;
-  }); };
-  if (KNOB("EF",0)) emit();
-  progressed |= parts.paths.advance();
-  emit();
+  });
   progressed |= parts.sender.kept().copy_waiting();
   return progressed || parts.channels.packets_sent() != sent_before;
 }

@@ -1,6 +1,5 @@
 #include "protocol/rank/bulk/tcp_receiver.h"
 
-#include "base/knob.h"
 #include "base/mark.h"
 #include "protocol/rank/base/window_traffic.h"
 
@@ -218,7 +217,7 @@ Bytes TcpReceiver::place_in(const ReceiveRequest& receive, Source& source,
                             std::size_t bytes) const {
   if (receive.buffer.layout) return scratch_of(source, bytes);
   const Bytes place{receive.buffer.base + receive.arrived_bytes, bytes};
-  if (!KNOB("NOTOUCH",0)) touch_pages(place, receive.pattern.context == kWindowContext);
+  touch_pages(place, receive.pattern.context == kWindowContext);
   return place;
 }
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include <emmintrin.h>
-#include "base/knob.h"
 #include "base/mark.h"
 
 namespace sluice {
@@ -31,12 +29,7 @@ bool KeptMessages::spare_copy_fits(const SendRequest& send) const {
   if (copy_fits(send)) {
     chain = arena_.allocate(send.data.bytes);
     arena_.for_each_piece(chain, send.data.bytes,
-                          [&](std::uint64_t offset, Bytes piece) {
-      const long how = piece.size() > 16 * kKiB && !data.layout && send.message.rendezvous ? KNOB("CP", 0) : 0;
-      if (how == 0) data.read(offset, piece);
-      if (how == 2) for (std::size_t i = 0; i + 16 <= piece.size(); i += 16)
-        _mm_stream_si128((__m128i*)(piece.data() + i), _mm_loadu_si128((const __m128i*)(data.base + offset + i)));
-    });
+                          [&](std::uint64_t offset, Bytes piece) { data.read(offset, piece); });
     head = arena_.head(chain);
   } else {
     SLUICE_CHECK(head);
