@@ -32,6 +32,15 @@ class Latch {
   mutable bool holds_ = false;
 };
 
+// At the end of a call. If a message's receive comes soon, staying saves it a copy. But the sender
+// of a halo is waiting, and would soon wake the progress thread. A longer message stays even so,
+// since reading it would hold up the program's next sends.
+bool can_stay_in_inbox(const PacketHeader& packet) {
+  constexpr std::uint64_t kMostHaloBytes = 256 * kKiB;
+  return packet.kind == PacketKind::kMessage &&
+         (packet.amount <= kMaxPayload || packet.amount > kMostHaloBytes);
+}
+
 }  // namespace
 
 Engine::Engine(const Attachment& attachment)
@@ -207,7 +216,7 @@ void Engine::leave_call() {
   const bool has_nothing_to_hand_over =
       !tasks_.has_unfinished() && !tasks_are_handed_over_ && !rdma_ && idle_threads_ == 0;
   if (!has_nothing_to_hand_over || !is_at_rest() ||
-      (inbox_.has_packet() && inbox_.next_kind() != PacketKind::kMessage)) {
+      (inbox_.has_packet() && !can_stay_in_inbox(inbox_.next_header()))) {
     return leave_busy_call();
   }
   port_.rendezvous().on_leave();
@@ -224,9 +233,8 @@ void Engine::leave_call() {
 }
 
 [[gnu::noinline]] void Engine::leave_busy_call() try {
-  // A message may as well stay in the inbox: if its receive comes soon, that saves it a copy.
   const auto can_wait = [&] {
-    return !tasks_.has_unfinished() && inbox_.next_kind() == PacketKind::kMessage;
+    return !tasks_.has_unfinished() && can_stay_in_inbox(inbox_.next_header());
   };
   Time next_look = kNever;
   if (!has_failed()) {

@@ -123,8 +123,7 @@ void SocketConnections::arrange_watch() {
   // The program is back, and will soon poll. But calls that never do must not keep the watcher off.
   if (watcher_->is_on() && std::exchange(has_polled_, false))
     put_off_watcher(kAbsenceOtherwise, now);
-  const bool is_awaited = outlook_.is_waiting || outlook_.can_go_on || outlook_.senders_wait;
-  if (is_awaited && watcher_is_off_until_ > now + kAbsenceWhenAwaited)
+  if (is_awaited() && watcher_is_off_until_ > now + kAbsenceWhenAwaited)
     put_off_watcher(kAbsenceWhenAwaited, now);
 }
 

@@ -57,7 +57,8 @@ class SocketConnections final : public RankConnections {
   // For the progress thread, at the end of its turn.
   void leave_watch_while_program_computes() {
     if (!is_usable_) return;
-    outlook_.can_go_on ? attachment_.board().needs_attention.store(true) : watcher_->switch_on();
+    if (outlook_.can_go_on) return attachment_.board().needs_attention.store(true);
+    if (!is_lively_ || is_awaited() || job_is_stopped()) watcher_->switch_on();
   }
 
   // A thread makes one of these under the mutex, just before it waits. It may then use it without
@@ -91,6 +92,9 @@ class SocketConnections final : public RankConnections {
   void start();
   bool needs_polling() const {
     return is_usable_ && (is_lively_ || outlook_.is_waiting || !watcher_->is_on());
+  }
+  bool is_awaited() const {
+    return outlook_.is_waiting || outlook_.can_go_on || outlook_.senders_wait;
   }
   void arrange_watch();
   void put_off_watcher(Duration delay, Time now);

@@ -236,8 +236,8 @@ class PacketRing {
   // Only the reader may call the following. Anyone may call has_packet() for a hint.
   bool has_packet() const { return is_written(head_.load(std::memory_order_relaxed).cells); }
   // Unchecked, so only a hint.
-  PacketKind next_kind() const {
-    return cells_[head_.load(std::memory_order_relaxed).cells % kCells].header.kind;
+  const PacketHeader& next_header() const {
+    return cells_[head_.load(std::memory_order_relaxed).cells % kCells].header;
   }
   // Call it only if has_packet(). It returns nothing if the packet has been damaged.
   [[gnu::always_inline]] std::optional<Packet> front() {

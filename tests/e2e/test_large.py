@@ -13,6 +13,11 @@ class Fallback(JobTest):
                     self.run_job("e2e_large", mode, ranks=6, nodes=nodes, seconds=60)
 
 
+class WithinAMachine(JobTest):
+    def test_a_halo_is_answered_before_its_receiver_waits(self):
+        self.run_job("e2e_large", "halos", ranks=2, nodes=1, seconds=60)
+
+
 class Check(JobTest):
     def test_sluice_check_approves_of_a_sound_path(self):
         """The other tests of this command share the host, and so must accept a fallback."""

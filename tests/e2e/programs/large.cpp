@@ -1,6 +1,7 @@
 // Large messages where the kernel refuses one process a look into another, as many containers do.
 //   large eperm|enosys|efault   what process_vm_readv fails with, from the start
 //   large midway                it works at first, and then fails on every second rank
+//   large halos                 it is allowed, and halos are read without a wait
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -63,12 +64,41 @@ void Allgather() {
   }
 }
 
+// The sender is away, so the receiver reads the halo itself, and does so before it waits.
+void HalosAreAnsweredByAnyCall(Stream& stream) {
+  constexpr int kHalo = 100'000;
+  for (int step = 0; step < 5; ++step) {
+    const std::string sent = "sent-" + std::to_string(step), seen = "seen-" + std::to_string(step);
+    if (Rank() == 0) {
+      stream.StartSend(1, kHalo);
+      Sleep(0.001);
+      Raise(sent);
+      ComputeUntil(seen);
+      stream.FinishSends();
+      continue;
+    }
+    Bytes halo(kHalo);
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Status status;
+    ComputeUntil(sent);
+    MPI_Irecv(halo.data(), kHalo, MPI_BYTE, 0, stream.tag(), MPI_COMM_WORLD, &request);
+    const Bytes before_the_wait = halo;
+    Raise(seen);
+    MPI_Wait(&request, &status);
+    stream.Check(before_the_wait, status);
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   const std::string mode = argv[1];
   Stream stream(1);
+  if (mode == "halos") {
+    HalosAreAnsweredByAnyCall(stream);
+    return Finish();
+  }
   if (mode == "midway") {
     Exchange(stream);
     if (Rank() % 2 == 1) ForbidReadingOtherProcesses(EPERM);
