@@ -94,8 +94,10 @@ HostList read_entries(std::string source, std::istream& text, char separator, En
 
 HostList read_file(const std::string& source, const std::string& path, EntryReader read) {
   std::ifstream file(path);
-  if (!file) refuse_usage(fmt::format("cannot read {}: {}", source, std::strerror(errno)));
-  return read_entries(source, file, '\n', read);
+  std::stringstream text;
+  for (std::string piece; std::getline(file, piece, '\r');) text << piece << '\n';
+  if (!file.eof()) refuse_usage(fmt::format("cannot read {}: {}", source, std::strerror(errno)));
+  return read_entries(source, text, '\n', read);
 }
 
 std::string value_of(const char* variable) {

@@ -26,7 +26,7 @@ For the program that follows:
 
 For the whole job:
   -genv NAME VALUE         Set a variable for all ranks; also -x NAME=VALUE
-  -ppn RANKS               At most so many on each machine; also -N and -npernode
+  -ppn RANKS               At most so many on each machine; also -N, -npernode and -perhost
   -bind-to UNIT            core, core:CORES, hwthread, numa, socket or none
   --map-by slot:PE=CORES   So many cores for each rank; also --cpus-per-proc, and ppr:RANKS:node
   -hosts LIST, -f FILE     Start on these hosts, over ssh; also -H, -hostfile and -machinefile
@@ -35,7 +35,7 @@ For the whole job:
   -timeout SECONDS         A time limit; also MPIEXEC_TIMEOUT
 
 Every option of `sluice run` works here too. These change nothing, and are accepted:
-  -genvall, -envall, -x NAME, --oversubscribe, --allow-run-as-root
+  -genvall, -envall, -x NAME, --oversubscribe, --use-hwthread-cpus, --allow-run-as-root, --quiet
 
 To pass a colon to a program, write '\:'.
 
@@ -140,8 +140,9 @@ class Translator {
     }
   }
 
-  // "core", or MPICH's "core:4".
-  void take_binding(const std::string& unit) {
+  // "core", or MPICH's "core:4". Ranks may always share a core, which Open MPI must be told.
+  void take_binding(std::string unit) {
+    if (unit.ends_with(":overload-allowed")) unit.resize(unit.rfind(':'));
     if (unit.starts_with("core:"))
       return pass_on("--cores-per-rank", unit.substr(unit.find(':') + 1));
     pass_on("--bind-to", binding_unit_for(unit));
@@ -150,7 +151,8 @@ class Translator {
   // Of Open MPI's mappings, those that keep each machine's ranks consecutive.
   void take_mapping(const std::string& mapping) {
     static const std::regex kKnown(
-        R"((?:slot|core|ppr:(\d+):node)(?::pe=(\d+))?(?::oversubscribe)?)", std::regex::icase);
+        R"((?:slot|core|ppr:(\d+):node|(?=:))(?::pe=(\d+))?(?::oversubscribe)?)",
+        std::regex::icase);
     std::smatch parts;
     if (!std::regex_match(mapping, parts, kKnown)) {
       refuse_usage(fmt::format(
@@ -170,7 +172,7 @@ class Translator {
     }
     if (is({"n", "np"})) {
       ranks_ = read_rank_count(flag_, take());
-    } else if (is({"ppn", "N", "npernode"})) {
+    } else if (is({"ppn", "N", "npernode", "perhost"})) {
       request_.ranks_per_machine = read_rank_count(flag_, take());
     } else if (is({"genv", "env", "x"})) {
       take_variable();
@@ -196,7 +198,8 @@ class Translator {
       pass_on("--time-limit", take());
     } else if (flag_.starts_with("-n") && flag_.find_first_not_of("0123456789", 2) == flag_.npos) {
       ranks_ = read_rank_count("-n", flag_.substr(2));
-    } else if (!is({"genvall", "envall", "oversubscribe", "allow-run-as-root", "no-mpi"})) {
+    } else if (!is({"genvall", "envall", "oversubscribe", "use-hwthread-cpus", "allow-run-as-root",
+                    "q", "quiet", "no-mpi"})) {
       if (!flag_.starts_with("--")) {
         refuse_usage(fmt::format("unknown option {}; see mpiexec --help", flag_));
       }

@@ -69,9 +69,13 @@ class HostLists(LaunchTest):
             "[::1]:2\n::1",
             "\ufefflocalhost:2 \r\n\r\nlocalhost\r\n",
             "\ufeff# ours\r\n127.0.1.1:3",
+            "localhost # first\rlocalhost:2\r",
         ):
             with self.subTest(text):
                 self.assert_sums([self.from_file(text)], 3)
+
+    def test_a_folder_is_not_taken_for_an_empty_host_file(self):
+        self.assert_refused(self.start_command(MPIEXEC, "-f", ".", "true"), "Is a directory")
 
     def test_a_word_that_is_not_understood_is_refused(self):
         for text in (

@@ -41,6 +41,12 @@ class LaunchLines(LaunchTest):
         self.assert_refused(self.mpiexec(*"true : -env SLUICE_POOL 1M true".split()), "-genv")
         self.assert_refused(self.mpiexec("-genv", "SLUICE_SECRET", "x" * 20, "true"), "export")
 
+    def test_flags_for_a_small_or_shared_host_are_accepted(self):
+        for flags in ("-n 3 --use-hwthread-cpus", "-n 3 --map-by :OVERSUBSCRIBE", "-n 3 --quiet",
+                      "-n 3 --bind-to core:overload-allowed", "-perhost 3"):
+            with self.subTest(flags):
+                self.assert_sums([self.mpiexec(*flags.split(), subject(), "sum")], 3)
+
     def test_a_failure_in_the_second_program_ends_the_first(self):
         run = self.mpiexec("-n", 2, subject(), "sum", ":", subject(), "abort", 7)
         self.assert_fatal(run, "rank 2 called MPI_Abort", code=7)
