@@ -15,8 +15,11 @@ using namespace std::chrono_literals;
 // Beside waits of this length a wake-up costs under a tenth, and beside the second even a slow one.
 constexpr Duration kLongWaitWhenCrowded = 500us;
 constexpr Duration kLongWait = 8ms;
-// A thread that sleeps cannot tell whether its core is still crowded, so it tries again after this.
-constexpr Duration kCrowdingLasts = 2s;
+// A thread that sleeps cannot tell whether its core is still crowded, so it tries again after a
+// while. One lost slice may be a daemon's, so that while grows only as more are lost.
+constexpr Duration kShortestCrowding = 32ms;
+constexpr Duration kLongestCrowding = 2s;
+constexpr Duration kCrowdingRecursWithin = 250ms;
 // So that one pause of the program's peers counts for no more than a few long waits.
 constexpr Duration kLongestSample = 4 * kLongWait;
 constexpr int kWaitsRemembered = 16;
@@ -25,7 +28,7 @@ constexpr int kWaitsRemembered = 16;
 // awaited process be queued behind this one.
 constexpr Duration kYieldsAfter = 25us;
 
-constexpr Duration kLostSlice = 1ms;
+constexpr Duration kLostSlice = PreemptionWatch::kShortestGap;
 // One slow yield may be a hiccup of the host, and costs little. If they keep coming, the thread
 // tries again ever more seldom.
 constexpr Duration kShortestAbstention = 2ms;
@@ -52,7 +55,11 @@ void WaitHistory::on_yield(Time began, Time ended) {
   abstains_until_ = ended + abstention_;
 }
 
-void WaitHistory::on_crowded_out(Time now) { crowded_until_ = now + kCrowdingLasts; }
+void WaitHistory::on_crowded_out(Time now) {
+  const bool has_recurred = now < crowded_until_ + kCrowdingRecursWithin;
+  crowding_ = has_recurred ? std::min(4 * crowding_, kLongestCrowding) : kShortestCrowding;
+  crowded_until_ = now + crowding_;
+}
 
 // A wait that ends in the spin reads no clock for this.
 Spin::~Spin() {
@@ -60,13 +67,12 @@ Spin::~Spin() {
   history_.on_wait(began_ == kNever ? Duration{} : ended - began_);
 }
 
-// A gap may also be the hypervisor's, and against that sleeping does not help.
-void Spin::see(Time now) {
+bool Spin::see(Time now) {
   const Time before = std::exchange(last_seen_, now);
   const bool is_gap = !has_given_up_ && now - kLostSlice >= before;
-  if (is_gap && history_.run_queue_.waited_since(before) >= kLostSlice)
-    history_.on_crowded_out(now);
-  history_.run_queue_.update(now);
+  if (!history_.preemptions_.was_preempted(now) || !is_gap) return false;
+  history_.on_crowded_out(now);
+  return true;
 }
 
 bool Spin::goes_on(Time now) {
@@ -78,8 +84,7 @@ bool Spin::goes_on(Time now) {
   if (limit > WaitHistory::kShortSpin && now - began_ >= kYieldsAfter) {
     const Time before = os::now();  // the caller's reading may be from before its own work
     sched_yield();
-    see(os::now());
-    history_.on_yield(before, last_seen_);
+    if (see(os::now())) history_.on_yield(before, last_seen_);
   }
   return true;
 }

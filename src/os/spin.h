@@ -2,22 +2,21 @@
 //
 // Spinning saves a wake-up, which takes tens of microseconds, and far longer on a busy hypervisor.
 // But beside another program a spinner loses whole time slices, where a sleeper would have
-// preempted that program. So a thread gives up long spins when the kernel has kept it in the run
-// queue. Waits of a few milliseconds are no reason by themselves: sleeping makes all waits longer,
+// preempted that program. So a thread gives up long spins when another thread has had its
+// core. Waits of a few milliseconds are no reason by themselves: sleeping makes all waits longer,
 // so a thread that went by those alone would never spin again. See
 // journal/spinning-and-sessions.md.
 #pragma once
 
 #include "base/types.h"
-#include "os/run_queue.h"
+#include "os/preemption_watch.h"
 
 namespace sluice::os {
 
 class WaitHistory {
  public:
-  // A packet wakes a sleeping rank by way of its agent, in 0.1 to 0.3 ms. After this spin that is a
-  // few percent of the wait.
-  static constexpr Duration kLongSpin = std::chrono::milliseconds(4);
+  // Long enough to outlast a peer's stall under a busy hypervisor, where a wake-up can take 2 ms.
+  static constexpr Duration kLongSpin = std::chrono::milliseconds(16);
   static constexpr Duration kLongSpinWhenCrowded = std::chrono::milliseconds(2);
   // Enough for a reply from another core, and over before the first yield.
   static constexpr Duration kShortSpin = std::chrono::microseconds(20);
@@ -32,8 +31,9 @@ class WaitHistory {
  private:
   friend class Spin;
 
-  RunQueueLog run_queue_;
+  PreemptionWatch preemptions_;
   Duration typical_wait_{};
+  Duration crowding_{};
   Time crowded_until_{};
   Duration abstention_{};  // from long spins, after the latest yield that lost a time slice
   Time abstains_until_{};
@@ -55,7 +55,7 @@ class Spin {
   bool has_given_up() const { return has_given_up_; }
 
  private:
-  void see(Time now);
+  bool see(Time now);  // true if it has lost a time slice since the last call
 
   WaitHistory& history_;
   Time began_ = kNever;

@@ -15,6 +15,7 @@
 
 #include "os/clock.h"
 #include "os/cpu_set.h"
+#include "os/preemption_watch.h"
 
 namespace sluice {
 
@@ -31,11 +32,14 @@ class LooseBinding {
   explicit LooseBinding(const os::CpuSet& machine);
 
   void before_spin() {
-    if (is_loose_) last_seen_ = os::now();
+    if (!is_loose_) return;
+    last_seen_ = os::now();
+    preemptions_.was_preempted(last_seen_);
   }
   void see(Time now) {
     if (!is_loose_) return;
-    if (now - std::exchange(last_seen_, now) >= kLostSlice || now >= return_at_) reconsider(now);
+    const bool is_gap = now - std::exchange(last_seen_, now) >= kLostSlice;
+    if ((preemptions_.was_preempted(now) && is_gap) || now >= return_at_) reconsider(now);
   }
   void after_spin() {
     if (is_loose_) see(os::now());
@@ -50,6 +54,7 @@ class LooseBinding {
   os::CpuSet own_ = os::CpuSet::allowed_to();
   bool is_loose_ = false;
   Time last_seen_{};
+  os::PreemptionWatch preemptions_;
   Time first_loss_{};
   int losses_ = 0;
   Duration absence_{};

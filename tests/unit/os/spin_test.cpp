@@ -13,6 +13,10 @@ void wait_often(WaitHistory& history, Duration length) {
   for (int wait = 0; wait < 50; ++wait) history.on_wait(length);
 }
 
+void lose_slices_until(WaitHistory& history, Time end) {
+  for (Time now = end - 450ms; now <= end; now += 150ms) history.on_crowded_out(now);
+}
+
 TEST(WaitHistory, LongWaitsEndTheSpinningAndShortOnesBringItBack) {
   WaitHistory history;
   EXPECT_EQ(history.spin_limit(kStart), WaitHistory::kLongSpin);
@@ -31,15 +35,24 @@ TEST(WaitHistory, SlowWakeUpsDoNotKeepAThreadAsleepAfterStalls) {
 
 TEST(WaitHistory, ACrowdedCoreEndsTheSpinningInMiddlingWaitsForAWhile) {
   WaitHistory history;
-  history.on_crowded_out(kStart);
+  lose_slices_until(history, kStart);
   wait_often(history, 700us);
   EXPECT_EQ(history.spin_limit(kStart + 1s), WaitHistory::kShortSpin);
   EXPECT_EQ(history.spin_limit(kStart + 3s), WaitHistory::kLongSpin);
 }
 
+TEST(WaitHistory, ADaemonThatRunsOnceASecondDoesNotKeepAThreadAsleep) {
+  WaitHistory history;
+  wait_often(history, 700us);
+  for (Time now = kStart; now < kStart + 10s; now += 1s) {
+    history.on_crowded_out(now);
+    EXPECT_EQ(history.spin_limit(now + 50ms), WaitHistory::kLongSpin);
+  }
+}
+
 TEST(WaitHistory, OnACrowdedCoreEvenShortWaitsSpinForLess) {
   WaitHistory history;
-  history.on_crowded_out(kStart);
+  lose_slices_until(history, kStart);
   wait_often(history, 100us);
   EXPECT_EQ(history.spin_limit(kStart + 1s), WaitHistory::kLongSpinWhenCrowded);
 }
