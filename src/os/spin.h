@@ -15,8 +15,9 @@ namespace sluice::os {
 
 class WaitHistory {
  public:
-  // Long enough to outlast a peer's stall under a busy hypervisor, where a wake-up can take 2 ms.
-  static constexpr Duration kLongSpin = std::chrono::milliseconds(16);
+  // A packet wakes a sleeping rank by way of its agent, in 0.1 to 0.3 ms. After this spin that is a
+  // few percent of the wait.
+  static constexpr Duration kLongSpin = std::chrono::milliseconds(4);
   static constexpr Duration kLongSpinWhenCrowded = std::chrono::milliseconds(2);
   // Enough for a reply from another core, and over before the first yield.
   static constexpr Duration kShortSpin = std::chrono::microseconds(20);
