@@ -81,6 +81,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [fortran-link-line](fortran-link-line.md) | why a Fortran program that CMake had built ran on MPICH |
 | [mpifort-checks](mpifort-checks.md) | why `mpifort` refuses calls that it used to mend, and what that costs |
 | [one-table-of-functions](one-table-of-functions.md) | how every name of MPICH 5 comes from one table |
+| [moving-programs](moving-programs.md) | twenty more outside programs, built and run from the manual alone |
 | [outside-suites](outside-suites.md) | what the suites of MPICH, mpi4py, HDF5 and OSU showed |
 | [known-wrong-answers](known-wrong-answers.md) | which known faults could give a wrong answer, and which of them are Sluice's to mend |
 | [launcher-slow-files](launcher-slow-files.md) | why the agent never waits for an `exec`, a report or a reader |
@@ -105,6 +106,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [speed-of-the-second-release](speed-of-the-second-release.md) | the final code against the first release, the first version, the floor and four peers; every run, and each target as met or missed |
 | [a-hundred-thousand](a-hundred-thousand.md) | a model of an incast on up to 12,500 machines, and how far to trust it |
 | [waiting](waiting.md) | spinning, sleeping and priorities on shared cores |
+| [stolen-time](stolen-time.md) | why a busy hypervisor put whole jobs to sleep, and what counts as a crowded core |
 | [spinning-and-sessions](spinning-and-sessions.md) | a spin rule that cannot latch into sleep; handing a core over without a yield |
 | [slow-network-intake](slow-network-intake.md) | the main job at round trips of 3 ms, and what each kind of credit gains |
 | [lost-wake-ups](lost-wake-ups.md) | running jobs without the timers that would hide one; a counter that wrapped |

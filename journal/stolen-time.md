@@ -1,0 +1,32 @@
+# A busy hypervisor put whole jobs to sleep
+
+**Problem.** [Outside programs](moving-programs.md) that were level with MPICH in one minute were two to five times slower in the next. With 8 ranks on 8 cores of one node,
+LULESH took 2.4 s against MPICH's 1.3 to 1.7. The Parallel Research Kernels' Random took 2.1 s and over 4, against 0.8 and 1.3. Our ranks slept 7,000 to 26,000 times, and MPICH's 600.
+`/proc/stat` showed stolen time in just those minutes. Without it the same small Random took 0.06 s, and not 0.81.
+
+A sleeping rank's virtual processor halts, and a busy host then takes 1 to 2 ms to run it again. So once one rank sleeps in every wait, all waits are long enough to justify that.
+[The last spin rule](spinning-and-sessions.md#the-latch) allowed this only on a crowded core, but four things passed for crowding:
+
+| What | Why it misled | Now |
+|---|---|---|
+| A gap in a spin, with 1 ms in the run queue | That time was summed over up to 500 ms, which a few wake-ups fill | The thread must have been preempted in the gap, by `ru_nivcsw`, which a spin reads once a millisecond |
+| A slow `sched_yield` | Nothing asked who had had the core | The same |
+| Four gaps, for the loose binding | The same. The rank then moved onto another rank's core, and the crowding was real | The same |
+| One slice that was really lost, to any passing process | It counted for 2 s | It counts for 32 ms, and four times as long with each loss that follows within 250 ms of that, up to 2 s |
+
+**The first three alone did not cure it:** Random still slept 13,000 times in one run. Counting why each spin ended showed that a single lost slice was followed by 100 to 1,300 sleeps.
+
+## Trials
+
+Real steal comes and goes, so we also stalled each rank for 4 ms at random, a tenth of the time, in a signal handler. The host's slow wake-ups were real. These are median seconds
+of 6 or 7 runs in turn, all with the first three changes:
+
+| Rule | Random | LULESH |
+|---|---|---|
+| one loss counts for 2 s | 0.40 | 0.58 |
+| no loss counts | 0.16 | 0.56 |
+| nor does a slow yield | 0.30 | 0.48 |
+| that, and the spin lasts 20 ms | 0.18 | 0.47 |
+
+Ignoring losses is no option, since it halves the speed beside busy loops. A spin of 16 ms was committed and taken back. Its gain here comes from stalls that just outlast 4 ms, and the tests of
+falling asleep would have needed pauses four times as long.
