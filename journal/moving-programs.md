@@ -9,6 +9,7 @@ pool of 16 KiB. The reference is MPICH 4.0.2, or conda's 4.3.2. Inputs were smal
 | AMG, miniAMR, CoMD, Graph500, SW4lite, HPC Challenge with HPL | `make` and the wrappers | iterations, blocks, energy, edges, error norms; their own checks |
 | CloverLeaf, SNAP with OpenMP, RAMSES | `mpif90` | the error, iterations and kinetic energy, as far as they print them |
 | 23 of the Parallel Research Kernels: C and `mpi_f08`, with messages, windows, shared memory, OpenMP and coarrays | the wrappers | their own checks |
+| PSBLAS; Intel's benchmarks MPI1, NBC, RMA and EXT | Autoconf; `make` | iterations, but only among Sluice's three runs; that they finish |
 | IOR, with collective MPI-IO | Autoconf | its own check |
 | BAGEL; NWChem, on windows | Debian's binaries | energies to 6 or 7 decimals |
 | Meep with parallel HDF5; ADIOS2 | conda-forge, from Python | a flux to 10 digits; a sum of what was read back |
@@ -22,7 +23,7 @@ No answer differed, and `mpifort` refused no call. These failed, but not through
 
 ## What it found
 
-- **[A busy hypervisor put jobs to sleep](stolen-time.md),** which was the only cliff.
+- **[A busy hypervisor put jobs to sleep](stolen-time.md),** which was the only cliff that this noisy host let us see.
 - **`mpiexec` refused flags that scripts for small hosts carry:** `--use-hwthread-cpus`, `--map-by :OVERSUBSCRIBE`, `--quiet`, `-perhost`, and `--bind-to core:overload-allowed`, for which it blamed another option.
   They are accepted now. `--mca` and `--map-by socket` stay refused, since ignoring them would change the network or the placement in silence.
 - **Host files.** Of 11 ways to save one, only lone carriage returns were misread: a comment then hid all later hosts. A folder was called an empty file. Both are mended.

@@ -14,3 +14,9 @@ These are choices that the standard leaves open and that few programs meet. [The
 - An exception that a C++ program's error handler throws passes through the call.
 - A file takes rank 0's hints. An open fails with `MPI_ERR_NOT_SAME` if the ranks' names lead to different files, and a collective call that
   fails on one rank fails on all. `MPI_File_sync` and `MPI_File_close` wait for the disk.
+
+## Bounds and freed receives
+
+- The bounds of a resized member are those of its struct, as the standard says, where MPICH 4.0.2 may give [a larger extent](bugs/resized-member-extent.md).
+  A member with no data [adds nothing to the bounds](bugs/empty-member-extent.md). Resize the struct, and the libraries agree.
+- A receive whose request was freed has its message when `MPI_Finalize` or `MPI_Comm_disconnect` returns.

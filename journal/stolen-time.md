@@ -19,14 +19,32 @@ A sleeping rank's virtual processor halts, and a busy host then takes 1 to 2 ms 
 ## Trials
 
 Real steal comes and goes, so we also stalled each rank for 4 ms at random, a tenth of the time, in a signal handler. The host's slow wake-ups were real. These are median seconds
-of 6 or 7 runs in turn, all with the first three changes:
+of four runs in turn, all with the first three changes:
 
 | Rule | Random | LULESH |
 |---|---|---|
-| one loss counts for 2 s | 0.40 | 0.58 |
-| no loss counts | 0.16 | 0.56 |
+| one loss counts for 2 s | 0.53 | 0.64 |
+| no loss counts | 0.25 | 0.54 |
 | nor does a slow yield | 0.30 | 0.48 |
-| that, and the spin lasts 20 ms | 0.18 | 0.47 |
+| that, and the spin lasts 20 ms | 0.18 | 0.46 |
 
-Ignoring losses is no option, since it halves the speed beside busy loops. A spin of 16 ms was committed and taken back. Its gain here comes from stalls that just outlast 4 ms, and the tests of
+Ignoring losses is no option, since it halves the speed beside busy loops. A spin of 16 ms is in `413407a3`, and was taken back. Its gain here comes from stalls that just outlast 4 ms, and the tests of
 falling asleep would have needed pauses four times as long.
+
+## Result
+
+Every run is given, in seconds. Old and new alternated on a shared host, with 8 ranks on one node.
+
+| | Before | After | Sleeps before | After |
+|---|---|---|---|---|
+| Random | 0.13, 0.20, 0.23, 1.05 | 0.12, 0.14, 0.14, 0.15 | 73 to 3,501 | 76 to 110 |
+| Random, with stalls | 0.21, 0.80, 0.83, 2.75 | 0.23, 0.24, 0.24, 0.29 | 179 to 16,804 | 193 to 246 |
+| LULESH | 0.35, 0.36, 0.37, 0.50 | 0.38, 0.45, 0.48, 0.67 | 184 to 472 | 209 to 684 |
+| LULESH, with stalls | 0.78, 1.19, 1.40, 1.58 | 0.82, 0.95, 1.34, 1.70 | 1,057 to 4,929 | 560 to 2,320 |
+
+So LULESH shows no gain beyond the noise, and was slower in that sitting without stalls. In an earlier one, with the spin of 16 ms, both medians were 0.33.
+Beside a busy loop on each core, the default job as 16 ranks on 2 nodes took 1,569 µs a step (1,408 to 1,681) against 1,615 (1,410 to 1,701) in seven runs, and 1,843 against 1,740 in three others.
+Those too had the longer spin, and 32 ranks were not timed.
+
+**What is left.** Between nodes with a rank on every core, the Kernels' stencil as 8 ranks on 4 nodes ran at 1.08, 0.48 and 0.33 times MPICH's speed as the stolen time rose. It slept 471, 882 and 1,416 times.
+We suspect the sleeps by which a rank lends the agent its core, and have not confirmed it.
