@@ -145,7 +145,7 @@ Time Link::urgent_from() const {
   const Time usual = context_.patient_until - kDefaultSilenceLimit;
   if (!health_.has_own_patience()) return usual;
   // Machine 0 has so many such links that their questions would turn a brief queue into a deep one.
-  return std::min(usual, health_.silence().since() + kLongestWait);
+  return std::min(usual, health_.unheard_since() + kLongestWait);
 }
 
 Time Link::ping_due() const {
@@ -442,7 +442,7 @@ void Link::judge(Time now) {
     lose_after("took no data", health_.stall().length(now));
   } else {
     SLUICE_MARK("link: lost to silence");
-    lose_after(is_up() ? "was silent" : "could not be reached", health_.time_unheard(now));
+    lose_after(is_up() ? "was silent" : "could not be reached", now - health_.unheard_since());
   }
 }
 

@@ -100,7 +100,7 @@ class Health {
   bool is_stuck() const;
 
   const Silence& silence() const { return silence_; }
-  Duration time_unheard(Time now) const { return now - std::min(silence_.since(), last_proof_); }
+  Time unheard_since() const { return std::min(silence_.since(), last_proof_); }
   const Silence& stall() const { return stall_; }
   // When the link is lost for each reason, or kNever.
   Time too_silent_at() const;

@@ -265,6 +265,26 @@ TEST(LinkLiveness, ARecordMayWaitAnyTimeForTheFirstConnectionOnceTheStartIsOver)
   EXPECT_TRUE(network.b->got_all_from(*network.a));
 }
 
+// Such frames prove nothing, so only a question can make use of the gaps.
+TEST(LinkLiveness, OldFramesDoNotKeepAStartingLinkFromAskingBetweenCuts) {
+  FakeNetwork network;
+  for (auto* host : {network.a.get(), network.b.get()}) {
+    host->links.begin_start(network.now + 5min);
+    host->links.open_on_known_path(1 - host->self, network.now);
+  }
+  network.open_both(LinkWatch::kAlways);
+  network.run(1s);
+  for (const Duration until_a_gap : {9490ms, 19110ms}) {
+    network.delay = until_a_gap;
+    network.a->send(100);
+    network.b->send(100);
+    network.run(1ms);
+  }
+  network.delay = 1ms;
+  for (int cut = 0; cut < 3; ++cut) suffer(network, Fault::kCutBoth, 9500ms, 120ms);
+  EXPECT_FALSE(network.lost_anything());
+}
+
 // Otherwise the limit at the end that hears would begin only when the other end has given up.
 TEST(LinkLiveness, HeartbeatsFromAPeerThatHearsNothingAreNoSignOfLife) {
   FakeNetwork network;
