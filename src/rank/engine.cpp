@@ -377,7 +377,6 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
       board_.needs_attention.store(true);
       break;
     }
-    if (packets > 0) inbox_.read_ahead(packets);
     const std::optional<shm::PacketRing::Packet> packet = inbox_.front();
     if (!packet) [[unlikely]] {
       report_damage("its inbox");

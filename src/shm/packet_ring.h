@@ -264,14 +264,6 @@ class PacketRing {
     return packet;  // one object throughout, since copying it would stall on its own stores
   }
   void pop(const Packet& front) { head_.store(front.end, std::memory_order_release); }
-  // For a reader that has found `packets` in a row, so that more are likely. A cell that has not
-  // been written is still in its cache, and costs nothing.
-  void read_ahead(std::uint32_t packets) const {
-    constexpr std::uint32_t kAhead = 8;
-    const std::uint32_t head = head_.load(std::memory_order_relaxed).cells;
-    for (std::uint32_t ahead = packets == 1 ? 1 : kAhead; ahead <= kAhead; ++ahead)
-      __builtin_prefetch(&cells_[(head + ahead) % kCells]);
-  }
   // For a reader that leaves packets for later, and only if has_packet(). The next one then comes
   // from its writer's core while the program works on the last.
   void prefetch() {
