@@ -91,7 +91,7 @@ class Team {
   // For the operations and series from now on.
   void set_history(Stamp history) { history_ = history; }
 
-  // Whether an uneven alltoall shortly before this operation had mostly long blocks. Only blocking
+  // Whether an uneven alltoall shortly before this operation had many long blocks. Only blocking
   // operations may use these, since only they end in the same order on all members.
   bool was_dense_before(std::uint32_t number) const {
     return last_dense_ && number - *last_dense_ < tuning_.run_ahead;

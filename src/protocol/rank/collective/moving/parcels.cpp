@@ -155,6 +155,13 @@ RankSet long_blocks(const Operation& op, const Blocks& input, std::size_t longes
   return targets;
 }
 
+// Long blocks wait for the parcels, which takes about as long as this many messages.
+bool saves_few_messages(const Operation& op, RankSet long_ones) {
+  constexpr int kCostInMessages = 7;
+  const int saved = op.size() - static_cast<int>(long_ones.count());
+  return long_ones.any() && saved <= std::max(op.size() / 2, kCostInMessages);
+}
+
 Step swap_long_blocks(Operation& op, const Blocks& input, RankSet targets, const Blocks& output,
                       RankSet sources) {
   Transfers transfers(op, static_cast<int>(sources.count() + targets.count()));
@@ -187,7 +194,7 @@ Step alltoall_as_parcels(Operation& op, const Blocks& input, const Blocks& outpu
   op.stamp_with(sizeof(Label));  // so that no rank takes parcels for a block
   if (!may_be_short) op.check_length(input.partition().bytes(0), output.partition().bytes(0));
   const RankSet targets = long_blocks(op, input, longest);
-  bool is_dense = 2 * static_cast<int>(targets.count()) > op.size();
+  bool is_dense = saves_few_messages(op, targets);
   Depot depot(op, longest);
   for (int target = 0; target < op.size(); ++target) {
     const bool is_left_out = input.partition().bytes(target) == 0 && may_be_short && !is_dense;

@@ -37,6 +37,13 @@ bool is_short_for_a_root(const Operation& op, const View& input) {
   return input.bytes() <= limit || (op.size() <= 16 && input.bytes() < 2 * limit);
 }
 
+// Where halving is about as fast as the tree for a short vector, ranks with different lengths take
+// the same way, and so need not compare those first.
+bool halves_at_any_length(const Team& team, const Partition& shares) {
+  return has_only_peers(team) || (shares.is_uniform() && team.sites() <= kMostPeers &&
+                                  std::has_single_bit(static_cast<unsigned>(team.size())));
+}
+
 bool meets(const Operation& op, const Reduction& reduction) {
   return op.can_meet() && meeting::has_short_elements(reduction);
 }
@@ -158,6 +165,9 @@ Step reduce_scatter_by_messages(Operation& op, View input, View output, const Pa
     const Scratch result(op.pool(), input.bytes());
     co_await allreduce_short(op, input, View(result.data(), input.bytes()), reduction);
     output.write(result.data() + shares.offset(op.self()));
+  } else if (can_halve_into_shares(op, reduction)) {
+    co_await compare_lengths(op, input.bytes());  // in case some rank has a short vector
+    if (op.is_sound()) co_await halve_into_shares(op, input, output, shares, reduction);
   } else {
     if (!op.can_meet()) co_await limit_run_ahead(op);
     const Recipients to{shares, 0, output, shares.offset(op.self())};
@@ -198,7 +208,7 @@ Step reduce_scatter(Operation& op, View input, View output, const Partition& sha
                     Reduction& reduction) {
   SLUICE_CHECK(input.bytes() == shares.offset(op.size()));
   SLUICE_CHECK(output.bytes() == shares.bytes(op.self()));
-  if (can_halve_into_shares(op, reduction))
+  if (can_halve_into_shares(op, reduction) && halves_at_any_length(op.team(), shares))
     return halve_into_shares(op, input, output, shares, reduction);
   if (!meets(op, reduction) || input.bytes() > op.tuning().posted_reduction_bytes)
     return reduce_scatter_by_messages(op, input, output, shares, reduction);

@@ -23,8 +23,10 @@ Slice slice_of(const WideRound& round, int rank) {
 int round_width(const Operation& op, const Slicing& slicing, int part) {
   // A round that begins within a site ends there, or more data would cross between machines.
   const int site = op.team().site(0).size();
-  // Between the machines of a small team, two writes in turn cost less than three at once.
-  const int sites = op.size() <= kMostRanksOfASmallTeam && site > 1 ? 2 : op.tuning().machine_radix;
+  // Between the machines of a small team, two short writes in turn cost less than three at once.
+  const bool goes_in_pairs = op.size() <= kMostRanksOfASmallTeam && site > 1 &&
+                             slicing.slice(0, 1).bytes <= op.tuning().segment_bytes / 2;
+  const int sites = goes_in_pairs ? 2 : op.tuning().machine_radix;
   const int most = part < site ? std::min(op.tuning().local_radix, site / part) : sites;
   int width = 2;
   for (int wider = 4; wider <= std::min(most, kMostWidth); wider *= 2) {

@@ -17,6 +17,7 @@ class Buffers {
   std::vector<Blocks> as_blocks() {
     std::vector<Blocks> blocks;
     const int ranks = static_cast<int>(storage_.size());
+    blocks.reserve(ranks);
     for (int rank = 0; rank < ranks; ++rank) blocks.emplace_back(of(rank), ranks);
     return blocks;
   }
@@ -84,6 +85,19 @@ TEST(CollectiveBounds, AShortAllreduceOnFourMachinesSendsOneMessageFromEachToEac
         job.run([&](Operation& op) { return allreduce(op, data.of(op), data.of(op), mixing); }));
     EXPECT_EQ(job.traffic().messages_between_machines, shape.nodes * (shape.nodes - 1U));
   }
+}
+
+TEST(CollectiveBounds, AShortReduceScatterAmongWideSitesTakesAsFewMessagesAsABarrier) {
+  TestJob job({.shape = {30, 5}});
+  ASSERT_TRUE(job.run(barrier));
+  const std::uint64_t messages = job.traffic().messages;
+  Buffers data(30, 30 * kWord);
+  const Partition shares(kWord);
+  Mixing mixing;
+  ASSERT_TRUE(job.run([&](Operation& op) {
+    return reduce_scatter(op, data.of(op), View(data.of(op)).part(0, kWord), shares, mixing);
+  }));
+  EXPECT_EQ(job.traffic().messages, messages);
 }
 
 TEST(CollectiveBounds, LongMessagesEnterEachMachineAsSeldomAsPossible) {

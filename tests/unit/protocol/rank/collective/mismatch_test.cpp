@@ -219,7 +219,7 @@ TEST(DifferentShares, AreNoticedByEveryRankOfASmallTeam) {
   for (const JobShape& shape : {JobShape{3, 2}, {7, 7}, {8, 4}, {13, 5}}) {
     for (int trial = 0; trial < 2 * shape.ranks; ++trial) {
       const bool is_longer = trial % 2 == 0;
-      TestJob job({shape, {.segment_bytes = 4 * kWord * shape.ranks}});
+      TestJob job({shape, {.short_bytes = kWord, .segment_bytes = 4 * kWord * shape.ranks}});
       std::deque<Memory> data;
       std::deque<Partition> shares;
       for (int rank = 0; rank < shape.ranks; ++rank) {
