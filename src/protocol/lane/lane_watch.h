@@ -35,6 +35,9 @@ class LaneWatch {
     return std::has_single_bit(lanes) && own_.watched.load() == lanes && !is_helper();
   }
   bool is_helper() const { return looks_.load(std::memory_order_relaxed) > kLooksBeforeHelping; }
+  bool is_one_of_several_helpers() const {
+    return is_helper() && (board_.helpers.load() & ~SharedSet::bit(index_)) != 0;
+  }
 
  private:
   std::uint64_t sweep(std::uint64_t lanes);

@@ -130,6 +130,7 @@ std::optional<std::uint64_t> RankLanes::attend(Caller caller) {
       watch_.choose(open & ~board_.blocked.load(), caller != Caller::kPolls);
   if (!board_.was_attended.load()) board_.was_attended.store(true);
   if (watch_.is_helper() || caller == Caller::kPolls) board_.accept_offers();
+  if (const std::uint64_t readable = still_readable_.take_all()) return readable;
   // A read that finds nothing costs no more than asking.
   if (caller == Caller::kWaitsAlone && watch_.awaits_only(lanes)) return lanes;
   const std::uint64_t readable = lanes != 0 ? wire_.poll(lanes) : 0;
@@ -139,11 +140,15 @@ std::optional<std::uint64_t> RankLanes::attend(Caller caller) {
 std::size_t RankLanes::pump(std::uint64_t readable) {
   const std::size_t written = pump_.write_some(board_.unsent.load());
   if (written > 0) return written;
-  // Short reads cost less than polling again. After a long one the rank's own message comes first.
-  constexpr std::size_t kLongRead = 8 * kKiB;
   std::size_t bytes = 0;
-  for (; readable != 0 && bytes < kLongRead && !watch_.is_helper(); readable &= readable - 1) {
-    bytes += pump_.read_some(SharedSet::bit(std::countr_zero(readable)));
+  // Several helpers share the lanes out, one read at a time. Any other rank reads them all before
+  // it polls again, but after a long read it first looks for its own message.
+  if (!watch_.is_one_of_several_helpers()) {
+    constexpr std::size_t kLongRead = 8 * kKiB;
+    for (; readable != 0 && bytes < kLongRead; readable &= readable - 1) {
+      bytes += pump_.read_some(SharedSet::bit(std::countr_zero(readable)));
+    }
+    still_readable_.store(readable);
   }
   return bytes > 0 ? bytes : pump_.read_some(readable | board_.unread.load());
 }

@@ -83,6 +83,7 @@ class RankLanes {
   LaneWire& wire_;
   LanePump pump_;
   LaneWatch watch_;
+  SharedSet still_readable_{};  // as of the last poll
   std::vector<Route> routes_;
 
   int reserved_slot_ = 0;
