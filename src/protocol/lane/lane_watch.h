@@ -30,9 +30,9 @@ class LaneWatch {
   // does not `stay`, and so nobody counts on it.
   std::uint64_t choose(std::uint64_t lanes, bool stays);
   void end_wait();
-  // Whether its wait is still short, and this is the one lane that it watches.
+  // Whether its wait is still short, and these are the few lanes that it keeps to itself.
   bool awaits_only(std::uint64_t lanes) const {
-    return std::has_single_bit(lanes) && own_.watched.load() == lanes && !is_helper();
+    return lanes != 0 && own_.watched.load() == lanes && !is_helper();
   }
   bool is_helper() const { return looks_.load(std::memory_order_relaxed) > kLooksBeforeHelping; }
   bool is_one_of_several_helpers() const {
