@@ -20,12 +20,16 @@ LaneWatch::LaneWatch(LaneBoard& board, std::int32_t index, std::int32_t ranks)
 
 std::uint64_t LaneWatch::choose(std::uint64_t lanes, bool stays) {
   const std::uint64_t watched = (own_.sources.load() | earlier_sources_.load()) & lanes;
-  const bool sweep_is_due = count_up(stays ? looks_ : polls_) % kLooksBeforeHelping == 0;
-  const bool helps = stays && is_helper();
-  const bool keeps = std::popcount(watched) <= kMostLanesKept;
-  if (stays) own_.watched.store(keeps ? watched : 0);
-  if (helps) board_.helpers.add(index_);
-  return helps || sweep_is_due || watched == 0 ? watched | sweep(lanes & ~watched) : watched;
+  if (stays) {
+    count_up(looks_);
+    own_.watched.store(std::popcount(watched) <= kMostLanesKept ? watched : 0);
+    if (is_helper()) board_.helpers.add(index_);
+    if (!is_helper() && watched != 0) return watched;
+  } else {
+    if (count_up(polls_) % kPollsPerSweep != 0) return watched;
+    age_sources();
+  }
+  return watched | sweep(lanes & ~watched);
 }
 
 std::uint64_t LaneWatch::sweep(std::uint64_t lanes) {
@@ -44,6 +48,10 @@ void LaneWatch::end_wait() {
   looks_.store(0, std::memory_order_relaxed);
   own_.watched.store(0);
   board_.helpers.remove(index_);
+  age_sources();
+}
+
+void LaneWatch::age_sources() {
   if (count_up(waits_) % kWaitsRemembered == 0) earlier_sources_.store(own_.sources.take_all());
 }
 

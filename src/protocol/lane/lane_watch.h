@@ -15,8 +15,8 @@ namespace sluice {
 
 class LaneWatch {
  public:
-  // These take about 5 µs. A rank that only polls sweeps once in as many.
-  static constexpr unsigned kLooksBeforeHelping = 16;
+  static constexpr unsigned kLooksBeforeHelping = 16;  // about 5 µs
+  static constexpr unsigned kPollsPerSweep = 8;        // which also count as one wait
   static constexpr int kLanesPerSweep = 8;
   // A rank with more sources than this is glad if others read them.
   static constexpr int kMostLanesKept = 2;
@@ -40,6 +40,7 @@ class LaneWatch {
   }
 
  private:
+  void age_sources();
   std::uint64_t sweep(std::uint64_t lanes);
 
   LaneBoard& board_;

@@ -129,6 +129,7 @@ std::optional<std::uint64_t> RankLanes::attend(Caller caller) {
   const std::uint64_t lanes =
       watch_.choose(open & ~board_.blocked.load(), caller != Caller::kPolls);
   if (!board_.was_attended.load()) board_.was_attended.store(true);
+  has_waited_.store(true, std::memory_order_relaxed);
   if (watch_.is_helper() || caller == Caller::kPolls) board_.accept_offers();
   if (const std::uint64_t readable = still_readable_.take_all()) return readable;
   // A read that finds nothing costs no more than a poll.
@@ -156,7 +157,6 @@ std::size_t RankLanes::pump(std::uint64_t readable) {
 bool RankLanes::stop_waiting() {
   if (pump_.held_slots() == 0) return false;
   watch_.end_wait();
-  has_waited_.store(true, std::memory_order_relaxed);
   return board_.helpers.load() == 0 && board_.has_work();
 }
 

@@ -70,9 +70,18 @@ TEST_F(WatchingLanes, SweepsAreShortAndReachEveryLaneInTurn) {
 TEST_F(WatchingLanes, ARankThatOnlyPollsFindsANewSourceToo) {
   board_.reader(0).sources.add(0);
   std::uint64_t seen = 0;
-  for (unsigned look = 0; look < LaneWatch::kLooksBeforeHelping; ++look)
+  for (unsigned look = 0; look < LaneWatch::kPollsPerSweep; ++look)
     seen |= first_.choose(kOpen, false);
   EXPECT_EQ(seen, kOpen);
+}
+
+TEST_F(WatchingLanes, MostPollsOfARankThatGetsNothingAskAboutNoLane) {
+  board_.reader(0).sources.add(0);
+  for (unsigned poll = 0; poll < 2 * LaneWatch::kWaitsRemembered * LaneWatch::kPollsPerSweep;
+       ++poll) {
+    EXPECT_NE(first_.choose(kOpen, false), 0U);
+  }
+  EXPECT_EQ(first_.choose(kOpen, false), 0U);
 }
 
 TEST_F(WatchingLanes, ASourceThatHasFallenSilentIsForgotten) {
