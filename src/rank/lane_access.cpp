@@ -60,8 +60,15 @@ void LaneAccess::shut_down() {
 }
 
 bool LaneAccess::check_descriptors() {
-  if (!line_.is_intact()) can_poll_.store(false);
+  if (!has_checked() && !line_.is_intact()) can_poll_.store(false);
+  has_checked_.store(true, std::memory_order_relaxed);
   return can_poll();
+}
+
+std::optional<std::size_t> LaneAccess::write(int slot, ConstBytes first, ConstBytes second) {
+  const std::optional<std::size_t> bytes = SharedLaneWire::write(slot, first, second);
+  has_checked_.store(bytes.has_value(), std::memory_order_relaxed);
+  return bytes;
 }
 
 // Not epoll: one that the ranks share is too contended, and one each would slow every arrival.
@@ -69,14 +76,17 @@ std::uint64_t LaneAccess::poll(std::uint64_t lanes) {
   std::array<pollfd, kMostLanes> asked;
   std::size_t count = 0;
   for (std::uint64_t left = lanes; left != 0; left &= left - 1) {
-    asked[count++] = {.fd = polled_[std::countr_zero(left)].load(), .events = POLLIN};
+    asked[count++] = {.fd = polled_[std::countr_zero(left)].load(), .events = POLLIN | POLLWRBAND};
   }
-  if (::poll(asked.data(), count, 0) <= 0) return 0;
+  if (::poll(asked.data(), count, 0) < 0) return 0;
+  bool is_suspect = false;
   std::uint64_t readable = 0;
   for (const pollfd& answer : std::span(asked).first(count)) {
     if (answer.revents != 0) readable |= SharedSet::bit(std::countr_zero(lanes));
+    is_suspect |= (answer.revents & (POLLWRBAND | POLLNVAL)) != 0;  // TCP says neither
     lanes &= lanes - 1;
   }
+  has_checked_.store(!is_suspect, std::memory_order_relaxed);
   return readable;
 }
 

@@ -11,7 +11,7 @@
 
 namespace sluice {
 
-// All of it needs the engine's mutex, but for can_poll(), poll() and wake_agent().
+// All of it needs the engine's mutex, but for can_poll(), has_checked(), poll() and wake_agent().
 class LaneAccess final : public shm::SharedLaneWire {
  public:
   explicit LaneAccess(const Attachment& attachment)
@@ -21,13 +21,18 @@ class LaneAccess final : public shm::SharedLaneWire {
 
   void take_news(RankLanes& lanes);
   bool can_poll() const { return can_poll_.load(); }
-  // A read would harm any other socket, so ask this first whenever the program has run.
+  // A read would harm any other socket that the program has put in a lane's place. A write or a
+  // poll notices such a one at no cost, so this makes a system call only if there has been neither
+  // since the program last ran.
   bool check_descriptors();
+  bool has_checked() const { return has_checked_.load(std::memory_order_relaxed); }
+  void on_enter() { has_checked_.store(false, std::memory_order_relaxed); }
   // When the job is over, and no other thread is in a call.
   void shut_down();
 
  private:
   int socket_of(int slot) const override { return sockets_[slot].get(); }
+  std::optional<std::size_t> write(int slot, ConstBytes first, ConstBytes second) override;
   std::uint64_t poll(std::uint64_t lanes) override;
   bool polls_until_empty() const override { return true; }
   void show_writing_to(const shm::PacketRing* ring) override { attachment_.show_writing_to(ring); }
@@ -42,6 +47,7 @@ class LaneAccess final : public shm::SharedLaneWire {
   bool has_called_ = false;
   os::KeptDescriptor line_;
   std::atomic<bool> can_poll_ = false;
+  std::atomic<bool> has_checked_ = false;
   std::vector<os::KeptDescriptor> sockets_;            // by slot
   std::array<std::atomic<int>, kMostLanes> polled_{};  // their numbers, which may be stale
 };

@@ -15,15 +15,15 @@ class LaneWaiter {
 
   // Returns whether there was so much to do that the thread should stay awake for more. The small
   // messages of other ranks do not need its help.
-  bool help() {
+  bool help() const {
     constexpr std::size_t kMuchBytes = 32 * kKiB;
     using enum RankLanes::Caller;
     if (!remote_.can_pump()) return false;
-    const auto readable =
-        remote_.lanes().attend(mutex_.threads_in_calls() == 1 ? kWaitsAlone : kWaits);
+    const bool reads_blindly = mutex_.threads_in_calls() == 1 && remote_.access().has_checked();
+    const auto readable = remote_.lanes().attend(reads_blindly ? kWaitsAlone : kWaits);
     if (!readable) return false;
     const std::unique_lock lock(mutex_, std::try_to_lock);
-    if (!lock || !(std::exchange(has_checked_, true) || remote_.check_descriptors())) return false;
+    if (!lock || !remote_.access().check_descriptors()) return false;
     return remote_.lanes().pump(*readable) >= kMuchBytes;
   }
 
@@ -43,7 +43,6 @@ class LaneWaiter {
  private:
   RemotePath& remote_;
   os::CallLock& mutex_;
-  bool has_checked_ = false;
 };
 
 }  // namespace sluice

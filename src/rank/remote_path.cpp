@@ -66,7 +66,7 @@ void RemotePath::look_for_credit() {
 
 bool RemotePath::pump_once() {
   const auto readable = can_pump() ? lanes_.attend(RankLanes::Caller::kPolls) : std::nullopt;
-  if (!readable || !check_descriptors()) return false;
+  if (!readable || !access_.check_descriptors()) return false;
   const bool has_moved = lanes_.pump(*readable) > 0;
   lanes_.see_to_unsent();
   return has_moved;

@@ -34,13 +34,14 @@ class RemotePath {
   // For a call that has only started a request, just before it leaves; see SendBatches.
   void allow_batch() { allows_batch_ = true; }
   void on_enter() {
+    access_.on_enter();
     if (batches_.is_away()) batches_.on_return(os::now());
   }
 
   RankLanes& lanes() { return lanes_; }
   const RankLanes& lanes() const { return lanes_; }
   bool can_pump() const { return access_.can_poll(); }  // without the mutex
-  bool check_descriptors() { return access_.check_descriptors(); }
+  LaneAccess& access() { return access_; }
   // For a thread that only polls. Returns whether it has moved anything.
   bool pump_once();
   // Whenever the rank has been asked for its attention.

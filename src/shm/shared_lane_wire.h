@@ -10,7 +10,7 @@ class SharedLaneWire : public LaneWire {
  public:
   explicit SharedLaneWire(const Segment& segment) : segment_(segment) {}
 
-  std::optional<std::size_t> write(int slot, ConstBytes first, ConstBytes second) final;
+  std::optional<std::size_t> write(int slot, ConstBytes first, ConstBytes second) override;
   std::optional<std::size_t> read(int slot, Bytes room) final;
   Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) final;
   bool commit_to_inbox(const PacketHeader& header, ConstBytes payload) final;
