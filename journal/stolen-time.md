@@ -44,7 +44,7 @@ Every run is given, in seconds. Old and new alternated on a shared host, with 8 
 
 So LULESH shows no gain beyond the noise, and was slower in that sitting without stalls. In an earlier one, with the spin of 16 ms, both medians were 0.33.
 Beside a busy loop on each core, the default job as 16 ranks on 2 nodes took 1,569 µs a step (1,408 to 1,681) against 1,615 (1,410 to 1,701) in seven runs, and 1,843 against 1,740 in three others.
-Those too had the longer spin, and 32 ranks were not timed.
+Those too had the longer spin. With the final rule, and loops that weigh as little as 32 of one session do, three sittings of 5 or 6 runs gave medians of 1,490 against 1,359, 1,278 against 1,300, and 1,238 against 1,252. 32 ranks were not timed.
 
 **What is left.** Between nodes with a rank on every core, the Kernels' stencil as 8 ranks on 4 nodes ran at 1.08, 0.48 and 0.33 times MPICH's speed as the stolen time rose. It slept 471, 882 and 1,416 times.
 We suspect the sleeps by which a rank lends the agent its core, and have not confirmed it.
