@@ -179,7 +179,16 @@ struct Agent::Parts {
     moved_packets |= ranks.wake_receivers();
     ranks.note_own_waits(last_turn);
     if (moved_packets) spin.emplace(waits);
-    if (moved_packets || segment.agent().is_stopped()) borrows_until = last_turn + kBorrowsFor;
+    const bool is_stopped = segment.agent().is_stopped();
+    if (moved_packets || is_stopped) borrows_until = last_turn + kBorrowsFor;
+    if (!std::exchange(was_stopped, is_stopped) && is_stopped) stay_awake_for_recovery();
+  }
+
+  // Where lanes carry the traffic, a stop finds the agent asleep. The whole job would then wait for
+  // it to wake, and to win its core from a spinning rank, for each record of the recovery.
+  void stay_awake_for_recovery() {
+    shm::show_core(segment.machine().agent_runs_on, sched_getcpu() + 1);
+    spin.emplace(waits);
   }
 
   void watch_start() {
@@ -231,11 +240,12 @@ struct Agent::Parts {
   Time last_turn{};
   Time next_audit{};
   Time borrows_until{};
+  bool was_stopped = false;
   std::optional<os::CpuSet>
       first_ranks_cpus;  // if it is bound, and there are others to choose from
   Time next_move{};
   os::WaitHistory waits;
-  std::optional<os::Spin> spin;  // since it last moved a packet
+  std::optional<os::Spin> spin;  // since it last moved a packet, or stopped
   unsigned turns_without_polling = 0;
 };
 
