@@ -134,11 +134,13 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 |---|---|
 | [other-systems](other-systems.md) | newer compilers, RHEL 8, ARM, libfabric 2, and what it costs to run programs with an RPATH |
 | [simulator](simulator.md) | programs that must finish, and the bugs that they found |
+| [rare-seeds](rare-seeds.md) | four faults behind the seeds that failed once in a million; the one that is left; the cost of a seed |
 | [fault-harness](fault-harness.md) | faults on real processes, and what the soak measures |
 | [testing-rdma](testing-rdma.md) | the verbs provider without hardware; a crash in libfabric; a check for users |
 | [shared-memory-review](shared-memory-review.md) | races that the simulator cannot see |
 | [stray-stores](stray-stores.md) | what a bad pointer in a rank can do to the shared memory |
 | [steady-tests](steady-tests.md) | forcing the conditions that tests assert, and the length of `make test` |
+| [time-of-the-tests](time-of-the-tests.md) | tests that wait beside tests that compute; a model of ctest |
 | [isolated-tests](isolated-tests.md) | an agent that dialled another test's `mpiexec`, and a network for each test |
 | [reliability-runs](reliability-runs.md), [audit](audit.md), [promises-checked](promises-checked.md) | the long runs and independent checks up to `bd9037a`, and [the changelog until then](changes-before-the-release.md) |
 | [endurance](endurance.md) | a run of hours under faults, and which counters can wrap in 30 hours |

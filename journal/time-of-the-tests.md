@@ -1,0 +1,50 @@
+# The time of `make test`
+
+**The problem.** `make test` took 23.4 and 27.0 minutes in two runs on 32 cores with a warm compiler cache, and must take under 20. No test
+may be dropped or weakened, and none may become flaky through load.
+
+## Where the time went
+
+We fed each test's time from those two logs to a model of ctest's scheduler. It gave each of the six suites' times to within 3 s. Each suite
+was bound by the processors that its tests *ask for*: a perfect order would have gained only 8 to 45 s.
+
+| Seconds of the whole machine, in the quicker run | Release | ASan | TSan |
+|---|---|---|---|
+| all tests | 571 | 607 | 166 |
+| those that need the machine to themselves | 111 | 38 | |
+| those that wait for a silence limit or a launcher | 205 | 141 | 13 |
+| 21 tests of restarts, most with `rtm` | 33 | 258 | |
+| 47 planted bugs | 50 | | |
+
+## What we changed
+
+| Change | Why it loses nothing | Gain by itself |
+|---|---|---|
+| The waiting tests run in a second ctest, beside the rest | Each held one of 32 places, and used 0.02 to 0.3 of a core in most groups. The other ctest gives up 4 places for them, so no more cores are in use than were asked for before. In the release build it gives up 8, because Slurm's daemons race on a crowded host. | about 250 s |
+| Under a sanitizer, the tests of restarts use an `rtm` whose stencil is not sanitized | The library and the rest of `rtm` are sanitized as before, and one test keeps the sanitized stencil. A shot costs 4 s of processor time and not 29. | about 190 s |
+| A planted bug's run ends once it has been caught | It went on until 30 seeds had failed, although the first right complaint decides the test. All but three now take under 2 s. | about 40 s |
+
+These figures are **the model's**, since the machine was shared and no whole run could be timed. It assumes that the other tests take as long as they did.
+
+| Seconds, from the quicker and the slower log | Before, measured | After, modelled |
+|---|---|---|
+| release | 608, 675 | 399, 464 |
+| ASan | 613, 728 | 342, 412 |
+| TSan | 183, 219 | 186, 229 |
+| **all, in minutes** | **23.4, 27.0** | **15.5, 18.4** |
+| `make test-quick`, without its build | | 114, 149, as before |
+
+**A cold compiler cache** adds an estimated 3 to 5 minutes. From every 45th file, on a busy host, the builds cost 2,500 s of processor time for release, 6,000 for ASan and 2,800 for TSan, and
+clang-tidy 2,000. Only the first runs alone. The others take what the release tests leave idle, which covers about a third of them.
+
+## What we did not do
+
+- **Count processors in quarters,** with `-j 128` in one ctest. Everyone's `ctest -j 8` would then run two tests at a time.
+- **Run ASan's tests beside the last builds.** That would gain about 90 s with a cold cache only, and those tests have the narrowest margins.
+- **Share the restarts' reference image** through a fixture. With the quick stencil it would gain under 20 s.
+- **Shorten the longest waiting test.** `launch.slurm_arrival` takes 236 s, which is still less than the other ctest needs.
+
+## A failure that load can cause
+
+At a load of 110, `launch.slurm_allocation` failed once because `srun` said "step creation temporarily disabled, retrying" between two steps, and the test demands an empty
+standard error. The job was right. We take it that Slurm's controller had not yet heard of the first step's end. The test is unchanged.
