@@ -263,6 +263,8 @@ void run_to_end(const char* name, Communicator& communicator, Collective& what) 
 MPI_Request run_as_request(const char* name, Communicator& communicator,
                            std::unique_ptr<Collective> what) {
   Call call(name);
+  // The first is often followed by work to overlap, and a later one by more of its kind.
+  if (!communicator.collectives.unfinished.empty()) call.allow_batch();
   return start_request_task(
       call, communicator,
       std::make_unique<PendingCollective>(call.endpoint(), communicator,
