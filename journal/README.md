@@ -117,6 +117,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [lanes](lanes.md) | sockets that a machine's ranks share; closing as the one answer to trouble; ranks that are stopped in a lane |
 | [latency](latency.md) | the cost of one message; epoll or io_uring |
 | [cheap-calls](cheap-calls.md) | the survey's cliffs: vector registers, waking the progress thread, the cost of a call, scans, datatypes and kernels |
+| [collectives-between-machines](collectives-between-machines.md) | fewer writes in the collectives of small teams: doubling, parcels and whole messages; the rows that stay slow |
 | [bulletins](bulletins.md) | collectives within a machine in shared memory, with no messages; dropping the couriers; a reduce-scatter among few machines |
 | [copies-in-a-machine](copies-in-a-machine.md) | two copies after all, and when a peer is hurried |
 | [gpu-buffers](gpu-buffers.md) | CUDA's memory as one more layout, noticing the driver, and naming an unreadable buffer |

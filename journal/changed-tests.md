@@ -562,6 +562,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | EG3 | The ranks of MPICH 5's test on several hosts get SIGUSR1's default action back (LD3). TSan's suppression holds only in the two tests that replace the descriptors (LD6). Naming the replacing function was narrower still, but TSan lost its stack in one run of three. The old pattern `^epoll_wait$` never matched the interceptor's name, so that test failed in about one run of six. The audit gains `lanes-meddled-always`, in which every segment meets a trick, and `lanes-replayed`, in which a running job gets segments twice (LA2) | **Stricter** for SIGUSR1 and for the audit; both new scenarios kept their promises when we ran them. The suppression holds in fewer tests, but it now matches, so in those two it does hide any race whose access is `epoll_wait`. That is what LD6 had accepted. |
 | EG4 | `run_job` no longer takes a process that is older than its job for one that the job has left. Its list of earlier processes missed an orphan in 17 of 400 tries while the parent was dying, as the sweeper of a killed machine is in `fault.collectives.Fatal.machine_killed` | **As strict.** It leaves out only processes that began before the launcher, which the job cannot have started. One of the same clock tick still counts. |
 | EG5 | The tests of a sentinel that misses an `execv` and of a helper with the program's id were expected to fail, and must now pass. The first runs under all four launchers, so it demands no line of ours where it demanded an empty standard error. The second's wrapper now collects the helper that it kills, which would otherwise fail the job as an orphan | **Stricter,** since both must now pass, and the first under four launchers. It would no longer notice a line on standard error that lacks `sluice:`. The second demands the same exit code and checkpoint, and passed when we ran it. |
+| CO1 | The new `DifferentShares.AreNoticedByEveryRankOfASmallTeam` failed when [short reduce-scatters went back to the tree](collectives-between-machines.md#where-it-stands). It now sets `short_bytes`, so that its vectors still halve. Its assertions are the same | It no longer covers short vectors, whose shares only the stamp compares, as at ab0227f3. It is no fault test; nobody else has reviewed it. |
 | CA1 | `AShortAllreduceOnFourMachinesHasNoRankSendToTwoOfThem` lost its assertion that no rank sends to two machines, and that part of its name. It had not failed: the couriers that it described were [removed](bulletins.md#between-machines) | **Looser, and rightly so.** The assertion described a mechanism that is gone, and no promise. The count of messages between machines stays exact. |
 | LT1 | A rank now has a lane of its own, up to four. So with the eight ranks of `ranks_that_are_stopped_in_a_lane_hold_up_no_other` no stopped rank sent on the lane of the pair that must go on. The test then failed once, with all steps in time but only 9 lanes closed, where it demands over 10 as proof that it has met its case. It now has ten ranks, so that one on each machine shares that lane, as before. The simulator draws how many lanes two machines may have, so that its ranks still share them | **As strict.** The load was changed after a failure, but the old one no longer met its case: with four lanes, only a fifth rank shares the first one's. Limits, pauses, seed and checks are the same, and more ranks are stopped. It passed when we ran it. Hosts with 8 or 9 cores no longer run it. |
 | LT2 | The long spin went from 2 to 4 ms. So that ranks still fall asleep in them, the pauses of `wakeups.cpp` reach 5 ms and not 3, and those of the scene `sleepers` last 5 ms and not 2 | **As strict.** With the old pauses a rank would seldom have fallen asleep, so the tests would have passed without meeting their case. A given end of a spin is now met by three fifths as many pauses. |
