@@ -1,4 +1,4 @@
-// puppet BOARD_FILE
+// puppet BOARD_FILE barrier|no-barrier
 // A job that overflows when a test says so, and shows the test who is getting on. Each machine has
 // two ranks, which pass a ball back and forth for as long as their machine is not stopped. The
 // first also sends bursts to the collector, which is the job's last rank. No rank ever blocks
@@ -13,6 +13,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <deque>
+#include <string_view>
 #include <thread>
 
 #include "support/payload.h"
@@ -187,7 +188,7 @@ int main(int argc, char** argv) {
                              open(argv[1], O_RDWR), 0);
   Expect(mapping != MAP_FAILED, "cannot map the board");
   board = static_cast<Row*>(mapping);
-  Call(MPI_Barrier(MPI_COMM_WORLD));
+  if (std::string_view(argv[2]) == "barrier") Call(MPI_Barrier(MPI_COMM_WORLD));
   board[rank].pid = getpid();
   Play();
 

@@ -25,7 +25,7 @@ class Row(ctypes.Structure):
 class PuppetJob:
     """Two ranks on each machine: local nodes, or the machines of a Network. The last one collects."""
 
-    def __init__(self, folder, machines, network=None, **options):
+    def __init__(self, folder, machines, network=None, start="barrier", **options):
         self.folder, self.network = folder, network
         self.machines = set(range(machines))
         self.collector = machines - 1
@@ -39,7 +39,7 @@ class PuppetJob:
             for machine in range(machines if network else 1):
                 placement = {"nodes": machines, "node_id": machine, "join": f"{address(0)}:7000"} \
                     if network else {"local_nodes": machines}
-                command = sluice_run("puppet", "board", ranks=2 * machines, pool=POOL,
+                command = sluice_run("puppet", "board", start, ranks=2 * machines, pool=POOL,
                                      send_limit=SEND_LIMIT, report=f"report-{machine}.json",
                                      **placement, **options)
                 self.launchers.append(subprocess.Popen(

@@ -268,17 +268,6 @@ class OnTheNetwork(FenceTest):
         first, *_ = self.assert_ends_right(job)
         self.assertIn(first["stall"]["machine"], (0, 4))
 
-    def test_an_alert_that_is_held_on_its_way_is_no_machines_stall(self):
-        """Only the paths to the roots are cut, and nothing shows at which end the fault is."""
-        job, bursts = self.job, 8
-        self.network.cut([0, 4], FREEZE_S, others=[job.collector])
-        job.pair(job.collector)[0].bursts_ordered = bursts
-        time.sleep(FREEZE_S)
-        for _ in range(bursts):
-            job.order_burst()
-        first, *_ = self.assert_ends_right(job)
-        self.assertEqual((first["stall"]["kind"], first["stall"]["machine"]), ("alert", job.collector))
-
     def test_a_collector_that_is_cut_off_is_blamed_for_its_late_alert(self):
         """The rank beside it overflows it, while a sound machine's data waits for the cut to heal."""
         job, bursts = self.job, 8
@@ -310,6 +299,19 @@ class Blame(FenceTest):
             job.order_burst()
         first, *_ = self.assert_ends_right(job)
         return first["stall"]
+
+    def test_an_alert_that_is_held_on_its_way_is_no_machines_stall(self):
+        """Only the paths to the roots are cut, and nothing shows at which end the fault is.
+        After a barrier, the collector's acknowledgements could carry the stop round the cut."""
+        network, bursts = Network(8), 8
+        job = PuppetJob(self.scratch, 8, network, start="no-barrier")
+        network.cut([0, 4], FREEZE_S, others=[job.collector])
+        job.pair(job.collector)[0].bursts_ordered = bursts
+        time.sleep(FREEZE_S)
+        for _ in range(bursts):
+            job.order_burst()
+        first, *_ = self.assert_ends_right(job)
+        self.assertEqual((first["stall"]["kind"], first["stall"]["machine"]), ("alert", job.collector))
 
     def test_a_root_that_is_cut_off_blames_none_of_its_children(self):
         self.assertEqual(self.stall_of(3, [2])["machine"], 2)
