@@ -568,7 +568,6 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LT2 | The long spin went from 2 to 4 ms. So that ranks still fall asleep in them, the pauses of `wakeups.cpp` reach 5 ms and not 3, and those of the scene `sleepers` last 5 ms and not 2 | **As strict.** With the old pauses a rank would seldom have fallen asleep, so the tests would have passed without meeting their case. A given end of a spin is now met by three fifths as many pauses. |
 | HA1 | `LockKind::kSharedAhead` is gone, since a reader now queues and then asks to pass. The simulator's readers send `kJumpQueue` after half of their queued requests, where half used to ask with that kind. The unit test of `LockWord` makes the same two checks through `try_lock_for_queue`. No check or limit has changed | **As strict.** The same two states of the word are checked, and the simulator's readers pass as often as before. They ask only once, so the repeated asking during a pause is tested only by `mpi.windows`. |
 | CL1 | The simulator's check that no address leaves a machine reads the first word of a request-to-send's payload, which may now [enclose data](calls-in-a-node.md#synchronous-sends) behind that word. It had not failed | As strict, in its author's view; nobody else has reviewed it. The word is the only place for an address, and the receiver refuses any length but that of the data. |
-| MV1 | The two tests of pure silence in `test_edges.py` are no longer expected to fail. Their bodies are the same | Stricter, in its author's view; nobody else has reviewed it. |
 | MV2 | Two unit tests of `WaitHistory` now lose four time slices where they lost one, since [one no longer counts for 2 s](stolen-time.md). Their assertions are the same, and a new test covers single losses | They follow an intended change, and are no fault tests; nobody else has reviewed it. |
 | SI1 | Under a sanitizer, the tests of losses with `--restarts` run an `rtm` whose `wavefield.cpp` is not sanitized, apart from `restarts.Losses.a_killed_rank`. They reserve two processors and not four. Their faults, limits and checks are the same, and none had failed ([time-of-the-tests.md](time-of-the-tests.md)) | As strict, in its author's view; nobody else has reviewed it. |
 | SI2 | A planted bug's run ends after the first complaint that its test demands, and not after 30 failures. `make test` runs the tests that mostly wait in a second ctest, and ASan's that need the whole machine before its others | As strict, in its author's view; nobody else has reviewed it. |

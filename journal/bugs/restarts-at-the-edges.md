@@ -18,15 +18,11 @@ are continued while Sluice's processes stay stopped. But it needs the library, s
 **Cost.** With `--restarts`, a rank has one more descriptor, and gets no grace if both keeper and sweeper are killed. Under `--join --restarts`, what a program does before `MPI_Init` no longer overlaps the opening of the links.
 A front that is cut off for 20 s in such a way that both a login and its connection end now fails a healthy job.
 
-**Pure silence.** Each end of a line at first still waited 10 minutes: the front when all hosts lost power, and a keeper that was cut off for good. To the front, that looks exactly like
-a cut of its own host, so no evidence can settle it. Two rules do:
+**Still open: pure silence.** Each end of a line waits 10 minutes: the front when all hosts lose power, and a keeper that is cut off for good. From there it looks exactly like a cut of the front,
+which a healthy job must survive, and the keeper may hold output.
 
-- A front that hears no machine for the term of a lease, 30 s, fails the job with 75. With `--restarts` the ranks are dead by then anyway, and in a job of one machine it already gave up after 20 s.
-- A keeper whose job has lost a machine, and has no restarts, leaves after the same silence. With restarts it stays for 10 minutes, since it may come back as a spare.
-
-The price is real: a healthy job used to outlive a cut of its front for 10 minutes, and now does so for 25 s, unless `--silence-limit` is raised. That needs a front on a host without ranks, since
-any other such cut fails the job anyway. Its ranks run on until the cut heals and their calls are refused, so a script that starts the job again at once can overlap them, and the front's line says so.
-We did not shorten the keepers' wait for a healthy job, because Ctrl-Z on the front would then lose output after 30 s.
+Commit 32e0a129 tried the other choice: both gave up after the term of a lease, 30 s. A healthy job then outlived a cut of its login node for only 25 s. Its ranks also ran on until the cut healed,
+so a script that started the job again at once could overlap them. We took it out, since it lost up to 30 hours of work to save 10 idle minutes.
 
 **An agent that is killed after the end** (seed 1805021 of [the last check](../promises-checked.md)) leaves its machine of a `--join` with 75 and the others with 0. That stays. The others can vouch for the ranks' exit codes, but only the dead
 agent knew whether the processes that its ranks left running had succeeded, so a 0 would be a guess.
@@ -39,5 +35,5 @@ These remain as limits:
 - A rank without the pipe, or one that closes all its descriptors, ends at most 20 s after it notices its agent's death.
 - With `--library system` there are no links to wait for.
 
-**Test.** `tests/launch/restarts/test_edges.py`. Each rule's test fails without it, with the symptom above. A pulled port of the tests' bridge
+**Test.** `tests/launch/restarts/test_edges.py`. Each rule's test fails without it, with the symptom above. The two of pure silence are expected to fail. A pulled port of the tests' bridge
 still carries packets to the bridge's host, so `power_off` alone lets the front see the connections close.

@@ -189,19 +189,14 @@ class Keeper {
                              Blame::on_machine(machine_));
   }
 
-  // After a loss the front gives silent machines up. Only a restart could use this one again.
-  Duration patience_with_front() const {
-    const SilenceLimit limit = options_.job.silence_limit;
-    return has_lost_a_machine_ && options_.restarts == 0 ? lease_term(limit)
-                                                         : longest_separation(limit);
-  }
-
   // If only the front's host is lost, the job's results may still reach its files.
   // And Slurm kills the front along with its batch script, while the ranks write their checkpoint.
   void watch_front() {
     if (uplink_.is_abandoned()) return;
     const bool has_died = uplink_.has_front_died();
-    if (!is_dismissed_ && !has_died && uplink_.silence() < patience_with_front()) return;
+    if (!is_dismissed_ && !has_died &&
+        uplink_.silence() < longest_separation(options_.job.silence_limit))
+      return;
     if (attempt_ && is_dismissed_) {
       attempt_->kill_within({});
     } else if (has_died && !is_dismissed_ && !is_terminating_) {
@@ -237,7 +232,6 @@ class Keeper {
     }
     outcome_ = attempt_->advance(now);
     if (!outcome_) return;
-    has_lost_a_machine_ = outcome_->blame.kind == Blame::Kind::kMachine;
     attempt_.reset();
     hurry_output(true);
   }
@@ -282,7 +276,6 @@ class Keeper {
   std::optional<BorrowedInput> input_;
   std::optional<Attempt> attempt_;
   bool is_forwarding_ = false;
-  bool has_lost_a_machine_ = false;
   std::optional<Outcome> outcome_;  // until the front is told, after the last of the output
 };
 

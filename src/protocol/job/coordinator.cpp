@@ -161,15 +161,14 @@ void Coordinator::judge_silences(Time now) {
   }
   const bool is_ours_to_judge =
       has_any_ended_ || outcome_.kind == Outcome::Kind::kFailed || config_.machines == 1 ||
-      shortest > (has_any_died ? limit.deadline() : lease_term(limit)) ||
+      shortest > (has_any_died ? limit.deadline() : longest_separation(limit)) ||
       (now - last_heard_any_ <= kFresh &&
        (now - began_ < config_.start_timeout || shortest > limit.deadline()));
   if (!is_ours_to_judge) {
     if (shortest <= limit.deadline() || std::exchange(has_told_of_separation_, true)) return;
     return port_.say(fmt::format(
-        "no machine can be heard; giving up in {}. If only this host is cut off, the ranks may "
-        "run on until it is back; --silence-limit allows longer cuts",
-        format_duration(lease_term(limit) - limit.deadline())));
+        "no machine can be heard; waiting for up to {}, in case only this host is cut off",
+        format_duration(longest_separation(limit))));
   }
 
   for (NodeId machine = 0; machine < config_.machines; ++machine) {

@@ -22,7 +22,8 @@ constexpr Duration lease_term(SilenceLimit limit) {
 // If the keeper and its sweeper are killed, ranks still end within the term with this for a grace.
 inline constexpr Duration kLongestGraceWithoutKeeper = std::chrono::seconds(20);
 
-// So long a keeper holds output for a silent front, which may only be stopped.
+// After this much silence a front and its keepers stop waiting for each other, even if all that is
+// known to be lost is the way between them.
 constexpr Duration longest_separation(SilenceLimit limit) {
   return limit.chosen + std::chrono::minutes(10);
 }

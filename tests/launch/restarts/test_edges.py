@@ -11,6 +11,7 @@ import processes
 import ssh_hosts
 from harness import LaunchTest, subject, wait_until
 from job_test import SLUICE
+from open_bug import open_bug
 
 HAS_TETHERS = tuple(map(int, os.uname().release.split("-")[0].split(".")[:2])) >= (5, 6)
 # The first attempt's ranks outlast any failure. The second attempt's finish at once.
@@ -56,6 +57,7 @@ class OverSsh(ssh_hosts.SshTest):
         (self.directory / "stop").touch()
         self.assert_late_sums([run], 3)
 
+    @open_bug("restarts-at-the-edges", "timed out")
     def test_the_front_ends_soon_when_every_host_loses_power(self):
         run = self.run_until_stop()
         # A pulled port still carries packets to the bridge's host.
@@ -67,6 +69,7 @@ class OverSsh(ssh_hosts.SshTest):
         finally:
             self.kill_what_is_left()
 
+    @open_bug("restarts-at-the-edges", "in vain for the keeper")
     def test_a_keeper_that_is_cut_off_for_good_leaves_soon(self):
         run = self.run_until_stop()
         self.plug(1, "out")
