@@ -441,7 +441,7 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
     board_.packets_awaited.store(waits_alone ? receives_missing() : 1);
   }
   const Time deadline = endpoint_.deadline();
-  const LaneWaiter lanes(port_.remote(), mutex_);
+  LaneWaiter lanes(port_.remote(), mutex_);
   const auto sleep = [&] {
     if (std::exchange(hurry_by, kNever) != kNever) return void(must_hurry = true);
     lanes.before_sleep();

@@ -15,16 +15,14 @@ class LaneWaiter {
 
   // Returns whether there was so much to do that the thread should stay awake for more. The small
   // messages of other ranks do not need its help.
-  bool help() const {
+  bool help() {
     constexpr std::size_t kMuchBytes = 32 * kKiB;
-    using enum RankLanes::Caller;
-    if (!remote_.can_pump()) return false;
-    const bool reads_blindly = mutex_.threads_in_calls() == 1 && remote_.access().has_checked();
-    const auto readable = remote_.lanes().attend(reads_blindly ? kWaitsAlone : kWaits);
-    if (!readable) return false;
+    if (!remote_.can_pump() || (pumps_left_ == 0 && !look())) return false;
     const std::unique_lock lock(mutex_, std::try_to_lock);
-    if (!lock || !remote_.access().check_descriptors()) return false;
-    return remote_.lanes().pump(*readable) >= kMuchBytes;
+    const bool was_much = lock && remote_.access().check_descriptors() &&
+                          remote_.lanes().pump(readable_) >= kMuchBytes;
+    pumps_left_ = was_much ? pumps_left_ - 1 : 0;
+    return was_much;
   }
 
   void before_sleep() const {
@@ -41,8 +39,22 @@ class LaneWaiter {
   }
 
  private:
+  // Polling a flood's lanes takes a fifth as long as a read, so one look lasts for a long read of
+  // each lane that it has found.
+  bool look() {
+    using enum RankLanes::Caller;
+    const bool reads_blindly = mutex_.threads_in_calls() == 1 && remote_.access().has_checked();
+    const auto readable = remote_.lanes().attend(reads_blindly ? kWaitsAlone : kWaits);
+    if (!readable) return false;
+    readable_ = *readable;
+    pumps_left_ = std::max(std::popcount(readable_), 1);
+    return true;
+  }
+
   RemotePath& remote_;
   os::CallLock& mutex_;
+  std::uint64_t readable_ = 0;
+  int pumps_left_ = 0;
 };
 
 }  // namespace sluice
