@@ -106,6 +106,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [speed-of-the-second-release](speed-of-the-second-release.md) | the final code against the first release, the first version, the floor and four peers; every run, and each target as met or missed |
 | [a-hundred-thousand](a-hundred-thousand.md) | a model of an incast on up to 12,500 machines, and how far to trust it |
 | [waiting](waiting.md) | spinning, sleeping and priorities on shared cores |
+| [crowded-hosts](crowded-hosts.md) | what a step of 512 ranks on 32 cores does, why it misses its target, and what helps other crowded jobs |
 | [stolen-time](stolen-time.md) | why a busy hypervisor put whole jobs to sleep, and what counts as a crowded core |
 | [spinning-and-sessions](spinning-and-sessions.md) | a spin rule that cannot latch into sleep; handing a core over without a yield |
 | [slow-network-intake](slow-network-intake.md) | the main job at round trips of 3 ms, and what each kind of credit gains |
