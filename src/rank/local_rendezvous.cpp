@@ -11,14 +11,12 @@ constexpr std::size_t kMostFromABusySender = 2 * kMiB;
 // Between far cores both copies go through memory, which a machine full of halos soon saturates.
 constexpr std::size_t kMostInFarHalos = kMiB;
 constexpr Duration kPatiencePerByte = std::chrono::nanoseconds(1);  // in an exchange
-constexpr Duration kMostPatience = std::chrono::milliseconds(2);
+constexpr Duration kMostExtraPatience = std::chrono::milliseconds(2);
 
 }  // namespace
 
 LocalRendezvous::LocalRendezvous(const Attachment& attachment)
     : attachment_(attachment),
-      has_spare_core_(attachment.facts().cores == shm::CoreSupply::kForAll &&
-                      attachment.facts().bound_to.size() != attachment.segment().rank_count()),
       peer_memory_(attachment),
       copier_(attachment.segment().rank_count()) {
   unhurried_.reserve(kMostUnhurried);  // a packet that is being committed cannot fail
@@ -26,7 +24,6 @@ LocalRendezvous::LocalRendezvous(const Attachment& attachment)
 
 void LocalRendezvous::on_unhurried(std::int32_t index, const PacketHeader& header,
                                    shm::PacketRing::Place place) {
-  const Time now = os::now();
   if (header.has(kRendezvous) && header.amount >= kWorthASystemCall) {
     only_receiver_ = announced_bytes_ == 0 || only_receiver_ == index + 1 ? index + 1 : 0;
     announced_bytes_ += header.amount;
@@ -36,10 +33,10 @@ void LocalRendezvous::on_unhurried(std::int32_t index, const PacketHeader& heade
         is_exchange && !header.has(kCollectiveLane) && copier_.has_far_peer();
     is_too_much_ |= announced_bytes_ > (are_far_halos ? kMostInFarHalos : kMostFromABusySender);
     // The peers have as much to pack as this rank had, and may have begun later.
-    const Duration for_packing = (is_exchange ? announced_bytes_ : 0) * kPatiencePerByte;
-    patient_until_ = now + (has_spare_core_ ? std::min(for_packing, kMostPatience) : kMostPatience);
+    if (is_exchange)
+      extra_patience_ = std::min<Duration>(announced_bytes_ * kPatiencePerByte, kMostExtraPatience);
   }
-  if (header.context == kWindowContext) patient_until_ = {};  // its target may never call
+  const Time now = os::now();
   const Time due = now + kPatience;
   const auto known = std::ranges::find(unhurried_, index, &Unhurried::index);
   if (known == unhurried_.end()) return unhurried_.push_back({index, place, due});
@@ -53,12 +50,12 @@ void LocalRendezvous::on_unhurried(std::int32_t index, const PacketHeader& heade
 
 Time LocalRendezvous::deadline() const {
   if (unhurried_.empty()) return kNever;
-  return std::max(std::ranges::min(unhurried_, {}, &Unhurried::due).due, patient_until_);
+  return std::ranges::min(unhurried_, {}, &Unhurried::due).due + extra_patience_;
 }
 
 void LocalRendezvous::hurry(Time due_by) {
   std::erase_if(unhurried_, [&](const Unhurried& peer) {
-    if (std::max(peer.due, patient_until_) > due_by) return false;
+    if (peer.due + extra_patience_ > due_by) return false;
     shm::PacketRing& inbox = attachment_.segment().inbox(peer.index);
     if (inbox.has_read(peer.place)) return true;
     inbox.note_urgent_packet();
@@ -72,6 +69,7 @@ void LocalRendezvous::volunteer() { show(!is_too_much_, only_receiver_); }
 void LocalRendezvous::end_spell() {
   announced_bytes_ = 0;
   program_is_sending_ = false;
+  extra_patience_ = {};
   absences_.on_spell_over();
   show(!is_too_much_ && !absences_.next_may_be_long(), 0);
 }

@@ -77,7 +77,6 @@ class LocalRendezvous {
   bool accepts_help_from(std::int32_t sender, std::size_t bytes) const;
 
   const Attachment& attachment_;
-  const bool has_spare_core_;  // without one, hurrying a peer only slows it further
   PeerMemory peer_memory_;
   InboxCopier copier_;
   std::vector<Unhurried> unhurried_;
@@ -85,7 +84,7 @@ class LocalRendezvous {
   std::int32_t only_receiver_ = 0;     // of those, as RankBoard::copies_for has it
   bool is_too_much_ = false;           // to copy; that holds for the rest of a collective
   bool program_is_sending_ = false;    // not just the window server, which no wait follows
-  Time patient_until_{};
+  Duration extra_patience_{};
   Absences absences_;
 };
 
