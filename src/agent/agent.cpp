@@ -21,6 +21,7 @@
 #include "os/scheduling.h"
 #include "os/spin.h"
 #include "os/time_namespace.h"
+#include "os/yielding.h"
 #include "protocol/common/rdma_key.h"
 
 namespace sluice {
@@ -60,12 +61,14 @@ LaneLimits lane_limits(const AgentSetup& setup, shm::CoreSupply cores) {
 }
 
 shm::MachineFacts facts_of(const AgentSetup& setup) {
-  const shm::CoreSupply cores = load_of(setup).supply();
+  const HostLoad load = load_of(setup);
+  const shm::CoreSupply cores = load.supply();
   return {.job = setup.job,
           .node = setup.self,
           .agent_pid = getpid(),
           .agent_birth = os::birth_of_this_process(),
           .cores = cores,
+          .waiters_yield = load.waiters_yield(),
           .bound_to = union_of(setup.rank_cpus),
           .lanes = lane_limits(setup, cores),
           .another_agent = setup.addresses.size() > 1 ? setup.addresses[setup.self == 0 ? 1 : 0]
@@ -152,6 +155,17 @@ struct Agent::Parts {
       if (!ranks.has_work_for(machine) || ++turns_without_polling % 4 == 0) loop.run_once({});
       return;
     }
+    // One that has yielded waits its turn, where a sleeper preempts. So it sleeps in a recovery.
+    if (segment.facts().waiters_yield && last_turn < last_moved + yielding.limit(last_turn) &&
+        !segment.agent().is_stopped()) {
+      if (!ranks.has_work_for(machine)) {
+        const Time began = os::now();
+        sched_yield();
+        yielding.on_yield(began, os::now());
+      }
+      loop.run_once({});
+      return;
+    }
     Flag& asleep = segment.machine().agent_asleep;
     asleep.store(true);
     loop.run_once(ranks.has_work_for(machine)
@@ -178,7 +192,10 @@ struct Agent::Parts {
     if (while_starting) watch_start();
     moved_packets |= ranks.wake_receivers();
     ranks.note_own_waits(last_turn);
-    if (moved_packets) spin.emplace(waits);
+    if (moved_packets) {
+      spin.emplace(waits);
+      yielding.on_wait(last_turn - std::exchange(last_moved, last_turn));
+    }
     const bool is_stopped = segment.agent().is_stopped();
     if (moved_packets || is_stopped) borrows_until = last_turn + kBorrowsFor;
     if (!std::exchange(was_stopped, is_stopped) && is_stopped) stay_awake_for_recovery();
@@ -246,6 +263,8 @@ struct Agent::Parts {
   Time next_move{};
   os::WaitHistory waits;
   std::optional<os::Spin> spin;  // since it last moved a packet, or stopped
+  os::Yielding yielding;
+  Time last_moved{};
   unsigned turns_without_polling = 0;
 };
 

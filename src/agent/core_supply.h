@@ -16,10 +16,15 @@ struct HostLoad {
   int cores = 0;
   std::optional<double> quota;  // in cores
 
+  // An agent would run beside the spinning ranks, not in place of one, and overdraw the quota. The
+  // kernel then stops all of them for up to 100 ms.
+  bool quota_forbids_polling() const {
+    return quota && *quota < std::min(cores, ranks + busy_agents);
+  }
+  bool waiters_yield() const { return ranks > cores && !quota_forbids_polling(); }
+
   shm::CoreSupply supply() const {
-    // An agent would run beside the spinning ranks, not in place of one, and overdraw the quota.
-    // The kernel then stops all of them for up to 100 ms.
-    if (quota && *quota < std::min(cores, ranks + busy_agents)) return shm::CoreSupply::kShort;
+    if (quota_forbids_polling()) return shm::CoreSupply::kShort;
     if (ranks + busy_agents <= cores) return shm::CoreSupply::kForAll;
     return ranks <= cores ? shm::CoreSupply::kForRanks : shm::CoreSupply::kShort;
   }

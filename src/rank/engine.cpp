@@ -455,7 +455,9 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
   ++idle_threads_;
   ++unwoken_threads_;
   mutex().unlock();
-  if (shares_core || is_background_thread) {
+  if (attachment_.facts().waiters_yield && !is_background_thread) {
+    yield_then_sleep(has_news, sleep);
+  } else if (shares_core || is_background_thread) {
     sleep();
   } else {
     spin_then_sleep(

@@ -54,9 +54,11 @@ class SharedPort final : public Port {
     return index >= 0 && index < segment_.rank_count() ? std::optional(index) : std::nullopt;
   }
   void commit_to_inbox(std::int32_t index, const PacketHeader& header);
+  void wake_waiters_at(std::int32_t inbox, int most);
 
   const Attachment& attachment_;
   const shm::Segment& segment_;
+  const bool shares_core_ = segment_.facts().cores == shm::CoreSupply::kShort;
   LocalRendezvous rendezvous_;
   RemotePath remote_;
   shm::PacketRing::Reservation reserved_;
@@ -65,7 +67,7 @@ class SharedPort final : public Port {
   std::uint32_t last_ack_ = 0;
   bool is_closed_ = false;
   Time last_alert_{};
-  std::size_t next_waiter_word_ = 0;
+  std::int32_t last_woken_ = attachment_.index();
   unsigned reads_ = 0;
 };
 

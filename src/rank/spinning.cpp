@@ -2,6 +2,7 @@
 
 #include "os/clock.h"
 #include "os/spin.h"
+#include "os/yielding.h"
 #include "rank/loose_binding.h"
 
 namespace sluice {
@@ -49,6 +50,21 @@ void spin_then_sleep(const Attachment& attachment, FunctionRef<bool()> has_news,
     if (end == SpinEnd::kTimeToSleep) sleep();
   }
   shm::show_core(attachment.board().waits_on, 0);
+}
+
+void yield_then_sleep(FunctionRef<bool()> has_news, FunctionRef<void()> sleep) {
+  thread_local os::Yielding yielding;
+  const Time began = os::now();
+  while (!has_news()) {
+    const Time now = os::now();
+    if (now - began >= yielding.limit(now)) {
+      sleep();
+      break;
+    }
+    sched_yield();
+    yielding.on_yield(now, os::now());
+  }
+  yielding.on_wait(os::now() - began);
 }
 
 }  // namespace sluice

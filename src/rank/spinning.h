@@ -16,4 +16,7 @@ namespace sluice {
 void spin_then_sleep(const Attachment& attachment, FunctionRef<bool()> has_news,
                      FunctionRef<bool()> help, FunctionRef<void()> sleep);
 
+// For a rank that shares its core; see os/yielding.h.
+void yield_then_sleep(FunctionRef<bool()> has_news, FunctionRef<void()> sleep);
+
 }  // namespace sluice

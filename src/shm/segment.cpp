@@ -176,6 +176,21 @@ std::optional<PacketRing::Reservation> Segment::reserve_for_lane(std::int32_t in
   });
 }
 
+std::optional<std::int32_t> Segment::take_inbox_waiter(std::int32_t index,
+                                                       std::int32_t last) const {
+  const auto words = inbox_waiters(index);
+  std::uint64_t later = ~std::uint64_t{1} << last % 64;
+  for (std::size_t looked = 0; looked <= words.size(); ++looked, later = ~std::uint64_t{0}) {
+    const std::size_t word = (last / 64 + looked) % words.size();
+    while (const std::uint64_t bits = words[word].load() & later) {
+      const std::uint64_t bit = bits & -bits;
+      if (words[word].fetch_and(~bit) & bit)
+        return static_cast<std::int32_t>(64 * word) + std::countr_zero(bit);
+    }
+  }
+  return std::nullopt;
+}
+
 bool Segment::make_void(const InboxSpot& place) const {
   const auto index = static_cast<std::int32_t>(place.index);
   if (!inbox(index).make_void(place.spot)) return false;

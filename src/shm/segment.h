@@ -73,7 +73,8 @@ struct MachineFacts {
   std::int32_t agent_pid = 0;     // 0: a lone process, with no agent
   std::uint64_t agent_birth = 0;  // its os::birth_of_this_process()
   CoreSupply cores = CoreSupply::kForAll;
-  os::CpuSet bound_to;  // the processors of all the ranks, if `sluice run` has bound them
+  bool waiters_yield = false;  // see os/yielding.h
+  os::CpuSet bound_to;         // the processors of all the ranks, if `sluice run` has bound them
   LaneLimits lanes;
   os::SocketAddress another_agent;  // where it listens, if the job has one
   link::Key rdma_key{};
@@ -325,10 +326,12 @@ class Segment {
   PacketRing& outbox(std::int32_t index) const { return ring(rank_count_ + index); }
   std::uint32_t ring_bytes() const { return ring_bytes_; }  // for the payloads of each
   // One bit for each rank, and a last one for the agent, that waits for room in this inbox. A
-  // waiter sets its own bit, and the inbox's owner clears it; see RankBoard::inbox_has_waiters.
+  // waiter sets its own bit, and whoever wakes it clears it; see RankBoard::inbox_has_waiters.
   std::span<std::atomic<std::uint64_t>> inbox_waiters(std::int32_t index) const {
     return {waiters_ + waiter_words_ * index, waiter_words_};
   }
+  // Clears the next of those bits after `last`, going round. A stray one may name no process.
+  std::optional<std::int32_t> take_inbox_waiter(std::int32_t index, std::int32_t last) const;
   std::int32_t agent_index() const { return rank_count_; }
 
   std::uint32_t number_of(const PacketRing& ring) const {

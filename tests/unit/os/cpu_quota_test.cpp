@@ -60,5 +60,11 @@ TEST(CoreSupply, CountsRanksAgentsAndTheQuota) {
   EXPECT_EQ((HostLoad{.ranks = 8, .busy_agents = 1, .cores = 8, .quota = 8}.supply()), kForRanks);
 }
 
+TEST(CoreSupply, WaitersYieldOnlyWhereRanksShareCoresAndNoQuotaPaysForIt) {
+  EXPECT_TRUE((HostLoad{.ranks = 9, .cores = 8}.waiters_yield()));
+  EXPECT_FALSE((HostLoad{.ranks = 8, .busy_agents = 1, .cores = 8}.waiters_yield()));
+  EXPECT_FALSE((HostLoad{.ranks = 9, .cores = 8, .quota = 4}.waiters_yield()));
+}
+
 }  // namespace
 }  // namespace sluice

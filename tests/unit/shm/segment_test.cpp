@@ -31,6 +31,22 @@ TEST(WideSegment, KeepsAllInboxesInOneStretchThatDoesNotGrowWithTheRanks) {
   }
 }
 
+TEST(WideSegment, WritersThatWaitForRoomAreTakenInTurn) {
+  const Segment segment{Segment::create({.job = {.shape = {.ranks = 130}}}).get()};
+  const std::vector<std::int32_t> waiters{63, 64, 100, segment.agent_index(), 2, 10};
+  for (const std::int32_t writer : waiters) {
+    while (segment.reserve_in_inbox(0, writer, kMaxPayload)) continue;
+  }
+  std::int32_t last = 10;
+  for (const bool waits_again : {true, false}) {
+    for (const std::int32_t writer : waiters) {
+      ASSERT_EQ(segment.take_inbox_waiter(0, std::exchange(last, writer)), writer);
+      if (waits_again) segment.reserve_in_inbox(0, writer, kMaxPayload);
+    }
+  }
+  EXPECT_EQ(segment.take_inbox_waiter(0, last), std::nullopt);
+}
+
 TEST_F(SharedSegment, TheFirstCauseStands) {
   EXPECT_FALSE(segment.machine().has_failed());
   segment.declare_failure(1, "first");
