@@ -2,8 +2,8 @@
 
 **Problem.** `main-512`, which has 512 ranks as 64 nodes on 32 cores, runs at 1.32 times the best peer's speed, and its target is 1.5. [Earlier trials](waiting.md) had left the gap unexplained.
 
-**Outcome.** The gap is explained, and the target is still missed. Two changes help other crowded jobs by up to four times. They were finished too late for this release.
-Commit `cb939e00` has them as `yield-and-chain.patch`, and beside it every switch and script of this entry, as a patch to ab0227f3.
+**Outcome.** The gap is explained, and the target is still missed. Two changes help other crowded jobs by up to four times. They are kept.
+Commit `cb939e00` has every switch and script of this entry, as a patch to ab0227f3.
 
 Unless it says otherwise, a figure is the median step in ms of two or three alternating runs on an idle Zen 3 of 32 cores, with new seeds and every byte checked. Such runs differ by about 3%.
 
