@@ -107,3 +107,7 @@ Bare sockets took in a long stream at 448 and 477 MB/s there, and Sluice its res
 machine, presumably in its virtual network card. A step took 19.2 to 21.8 ms in four runs, of which the 7.7 MB from other machines need 16.6, and MPICH's took 29.6 to 31.3.
 
 **So 16 machines do not show the loss.** What 48 add is relays, and a third of the credit for each flow. The next question, for 48 machines: which of those costs the time, or are bare sockets as slow there?
+
+### The last sitting
+
+Spinning, collectives and the reading of large halos have all changed since. The question for 48 machines: how does that code stand against all three peers and bare sockets, and do 100 recoveries with halos of 1 MiB stay under 100 ms?
