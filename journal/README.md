@@ -33,6 +33,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [second-thousand](second-thousand.md) | the second: why some recoveries are still slow, and why the main job gained nothing |
 | [pausing-ranks](pausing-ranks.md) | resting the computing threads during a stop gains nothing; what each phase of a recovery waits for |
 | [third-thousand](third-thousand.md) | a third run on 1,000 machines that got only 400: recoveries, 32,768 ranks, a restart, and three peers on 48 machines |
+| [fourth-thousand](fourth-thousand.md) | what stops each target for recoveries on 1,000 machines; time slices and quicker reports, which gained nothing |
 | [direct-links](direct-links.md) | which pairs of machines get a direct link, and when they lose it |
 | [routing-and-radix](routing-and-radix.md) | relays or direct links, the tree's radix, global or local recovery |
 | [status](status.md) | seeing into a job with silent machines, and proving a deadlock |
@@ -116,6 +117,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [feeders-and-fragments](feeders-and-fragments.md) | which feeders a collector invites; datagrams that are longer than the MTU |
 | [small-exchanges](small-exchanges.md) | why all ranks at once took twice as long; polling few lanes, more lanes, peeking; a lane chosen by both ranks, which lost |
 | [small-messages-on-lanes](small-messages-on-lanes.md) | where a lone message's time goes; slower ticks, rows of sends, a lane for each rank; real programs; lending and binding switched off |
+| [draining-lanes](draining-lanes.md) | why recoveries with lanes took up to 17 ms, and what still makes them longer than without |
 | [lanes](lanes.md) | sockets that a machine's ranks share; closing as the one answer to trouble; ranks that are stopped in a lane |
 | [latency](latency.md) | the cost of one message; epoll or io_uring |
 | [cheap-calls](cheap-calls.md) | the survey's cliffs: vector registers, waking the progress thread, the cost of a call, scans, datatypes and kernels |

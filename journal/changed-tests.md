@@ -573,3 +573,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | SI2 | A planted bug's run ends after the first complaint that its test demands, and not after 30 failures. `make test` runs the tests that mostly wait in a second ctest, and ASan's that need the whole machine before its others | As strict, in its author's view; nobody else has reviewed it. |
 | SI3 | The simulator's check that no receive overtakes another walks the earlier receives by number, where it walked all taken messages and skipped the later receives | The same pairs are checked, in its author's view; nobody else has reviewed it. |
 | DL2 | `an_alert_that_is_held_on_its_way_is_no_machines_stall` failed in 4 of 4 runs, after the collectives of small teams had changed. It cuts the collector off from both roots to hold its alert. But the job began with a barrier, and a stopped machine acknowledges to all that it has heard from, who then stop the roots. So the alert took 4 ms, and the report rightly named the link that held the drain. This one job now starts without the barrier, and so the test moved to the class `Blame`. The cut, times, bursts and assertion are the same | Not yet reviewed. |
+| DL1 | The fake wire and sockets of `stand_in_test.cpp` moved to `quiet_lanes.h`, which the new `lane_keeper_test.cpp` shares. It had not failed, and no case or check has changed | Not yet reviewed. |
