@@ -110,7 +110,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [crowded-hosts](crowded-hosts.md) | what a step of 512 ranks on 32 cores does, why it misses its target, and what helps other crowded jobs |
 | [stolen-time](stolen-time.md) | why a busy hypervisor put whole jobs to sleep, and what counts as a crowded core |
 | [spinning-and-sessions](spinning-and-sessions.md) | a spin rule that cannot latch into sleep; handing a core over without a yield |
-| [slow-network-intake](slow-network-intake.md) | the main job at round trips of 3 ms, and what each kind of credit gains |
+| [slow-network-intake](slow-network-intake.md) | the main job at round trips of 3 ms, what each kind of credit gains, and the roofline on real machines |
 | [lost-wake-ups](lost-wake-ups.md) | running jobs without the timers that would hide one; a counter that wrapped |
 | [rank-on-every-core](rank-on-every-core.md) | small messages when the agent has no core; binding |
 | [sharing-the-intake](sharing-the-intake.md) | a trace of the light main job; a collector and its agent side by side; couriers in an allreduce |

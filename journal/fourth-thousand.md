@@ -20,7 +20,7 @@ it would have said little more than [the 400 of the third run](third-thousand.md
 | Target | Best evidence | What stops it |
 |---|---|---|
 | 300 recoveries on 1,000 machines | not run; [the first release](scale-at-the-release.md) had 224 there | The machines were refused twice. |
-| none over 100 ms | **missed:** 13 of 364 on 400 machines, and 1 of 204 on 256 | One machine's network stalls while its core runs. It counts, and nothing can bring it the resume. Idle bare sockets miss as often. |
+| none over 100 ms | **missed:** 13 of 364 on 400 machines, and 1 of 204 on 256 | One machine's network stalls while its core runs. It counts, and nothing can bring it the resume. On the 256, idle bare sockets missed as often. |
 | a median under 50 ms | **missed:** 59 on 400, with ten ranks a core. On 256 it was 54 in one sitting and 45 in this one, with the same protocol | Some machine is stalled in nearly every recovery, and is waited for twice. See below. |
 | a storm, a pause, a kill and a cut on 1,000 | not run. On 400 all ended rightly, and 1 of the storm's 129 recoveries was over | as in the first row |
 
@@ -45,7 +45,7 @@ Ranks that never compute gain 8 to 11 ms, which bounds any pause or priority, an
 
 ## Where a silent machine's packets wait
 
-An agent that had been stopped for 50 ms read its machine's counters every 10 ms, and kept them if the stop lasted over 90. Seven did. In six, the agent itself did not run for 35 ms or more.
+An agent that had been stopped for 50 ms read its machine's counters every 10 ms, and kept them if the stop lasted over 90. Seven did. In six, the agent itself missed its readings for 25 ms or more, so it was not running.
 The seventh was the recovery of 129 ms, in which no rank computed:
 
 | ms after its stop | interrupts of the virtual device that carries the tunnel | packets that the tunnel took from us | packets that it gave us |

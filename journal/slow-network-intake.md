@@ -108,6 +108,41 @@ machine, presumably in its virtual network card. A step took 19.2 to 21.8 ms in 
 
 **So 16 machines do not show the loss.** What 48 add is relays, and a third of the credit for each flow. The next question, for 48 machines: which of those costs the time, or are bare sockets as slow there?
 
+Both. Bare sockets streamed at 397, 301 and 430 MB/s in the course of the sitting. The step's 8.1 MB took them 30, 46 and 28 ms, with the waves that start the burst and find its end, and no halos.
+The collector's machine was 68% idle. Each cell has the median of the runs' mean steps in ms, and their range.
+
+| | three turns | nine shorter turns |
+|---|---|---|
+| as it is | 42 (30 to 47) | 44 (30 to 52) |
+| no relays | 43 (32 to 57) | |
+| twice the ample credit | 29 (28 to 38) | 42 (33 to 51) |
+| that, and no long spins | | 37 (32 to 59) |
+| twice the ample credit, and no relays | | 38 (27 to 59) |
+| 24 MiB of standing credit | 43 (37 to 44) | |
+| that, and no relays | 29 (28 to 31) | 36 (30 to 79) |
+| both, and BBR; both, and no long spins | 32 (30 to 33); 32 (24 to 34) | |
+| MPICH 4 | 62 (58 to 65) | |
+
+Three turns mislead on these machines, as the third row shows. Turn by turn, twice the credit with no relays gains 8% at the median of nine. **We did not take it.** It would put 24 MiB in flight at an overflow, which is 60 ms of drain
+at this rate, and a job of 512 machines can have neither. On the 16 machines, lanes (23.9 and 19.6 ms), BBR (19.9, 18.8), TCP's usual timeout (21.3, 19.2) and no long spins (27.3, 19.9) were within the noise of the default (21.8, 19.2), and relays
+cost a fifth (27.5, 22.4). The switches were throw-away; the runs are in `bench/results/earlier`.
+
 ### The last sitting
 
 Spinning, collectives and the reading of large halos have all changed since. The question for 48 machines: how does that code stand against all three peers and bare sockets, and do 100 recoveries with halos of 1 MiB stay under 100 ms?
+
+This is `9ba724cc`, with no change to credit or routing. The peers' settings are those of [the third run](third-thousand.md#the-main-job-on-48-machines-of-8-cores), and all digests agreed.
+
+| | mean step of each of five alternating runs, ms | median |
+|---|---|---|
+| Sluice | 36.7, 48.6, 37.3, 38.1, 28.5 | 37.3 |
+| `bd9037a` | 56.1, 59.7, 33.6, 37.5, 36.8 | 37.5 |
+| MPICH 4 | 49.1, 51.3, 57.9, 51.1, 48.8 | 51.1 |
+| MPICH 5 | 51.1, 49.5, 45.2, 51.4, 49.9 | 49.9 |
+| Open MPI 4 | 51.7, 54.8, 54.1, 50.3, 52.6 | 52.6 |
+| the results alone on bare sockets, before and after | 32.1, 37.9 | |
+
+That is 1.34 times the best peer's speed, and 1.02 to 1.71 turn by turn. **It is no gain of ours:** the first release is level, and the peers were slower than before. Four sittings on 48 machines have now given 1.19, 1.07, 1.47 (against MPICH 4 alone) and 1.34,
+so the aim of 1.25 lies within what the machines vary by. Bare sockets streamed at 382 and 295 MB/s, so the bytes alone need 21 to 27 ms of the step. A sum's wave needs another 8 to 10, and the halos 3.
+
+None of 102 recoveries with halos of 1 MiB took over 100 ms. The median was 38, and the longest 81.

@@ -1,0 +1,64 @@
+# Why recoveries with lanes were slow
+
+**Problem.** With lanes, [a recovery took 1.46 ms at the median](speed-of-the-second-release.md#the-costs) against 0.84 at `bd9037a`, and one in six took 4 to 17 ms, all of it in the drain.
+
+**The tail is gone, but the aim of `bd9037a`'s times is still missed:** the median is 0.66 ms against 0.49, and the longest 2.9 against 1.7.
+
+## The cause
+
+We had suspected the agent's ticks and its looks at stuck lanes. It was neither. A trace of both ends showed the same in each slow drain that we read:
+
+1. An overflow closes the collector's lanes, so they open again early in the next flood.
+2. Such a lane waits at its barrier for megabytes that its flow still has. A flow sends nothing during a stop, so the lane stays blocked, and gives no credit.
+3. The sender's drain then relies on TCP's acknowledgement. Nobody reads a blocked lane's socket, so the kernel delays that by two of its ticks or more, which was 8 to 16 ms.
+
+## Options
+
+All figures are of 16 ranks as 4 nodes on 16 cores of a shared virtual machine, in alternating runs with new seeds and every byte checked. **32 ranks were not measured again.** The job is
+
+    main_job --collectors 1 --burst 840 --busy-factor 1 --quiet-ranks 4 --steps 15 --warmup 2 --late-every 1 --late-ms 150 --rest-ms 25
+
+The rest gives each step a recovery of its own. These rows have 34 recoveries each, in ms.
+
+| | median | the three longest |
+|---|---|---|
+| `bd9037a` | 0.46 | 0.6, 0.7, 0.7 |
+| `ab0227f3` | 1.64 | 12.6, 12.8, 14.5 |
+| A. At the stop, each blocked lane sends a credit, which carries the acknowledgement (`b1ed6844`) | 1.00 | 10.3, 11.3, 16.7 |
+| B. A lane that is blocked during a stop closes | 1.04 | 1.6, 1.9, 4.8 |
+| C. The rest of a closed lane goes to its flow only after the resume | 4.72 | 12.3, 12.7, 13.0 |
+| A and C | 0.68 | 11.2, 12.0, 12.2 |
+| **B and C** (`1a703c32`) | 0.68 | 1.0, 1.1, 2.0 |
+
+- A probably misses the bytes that arrive after its credit. Answering those too would never end on a lane that is blocked both ways.
+- `TCP_QUICKACK` was not tried, since we expected it to need an empty socket.
+- B resends nothing more here, as these lanes would have closed on meeting the full pool. Elsewhere it can cost a lane's window.
+- C saves no work. It lets the job resume while a sender's agent checks and copies its rings, so only those lanes' own ranks wait for that. Without B its median is chance, since about half of the drains were slow.
+
+## The agents were asleep
+
+With lanes even the resume took twice as long, and while the hypervisor was busy the median rose to 3 ms against `bd9037a`'s 0.7. At that commit the agents carry the flood, so they are awake when it overflows.
+Now they sleep. In a trace of the scheduler, an agent got an idle core after some 35 µs, but one on which a rank ran often only after 0.2 to 1.8 ms.
+
+So an agent that stops now asks for its core at once, and spins as it does after moving a packet (`9ba724cc`). Each pair of figures is the median of one sitting, of 34 or 51 recoveries:
+
+| | calm | less so | busy hypervisor |
+|---|---|---|---|
+| without | 0.87 | 1.73 | 3.12, 3.01, 3.80 |
+| with | 0.68 | 0.92 | 2.37, 2.95, 2.98 |
+
+The first of the busy sittings still had a recovery of 17 ms with it. Asking for the core at all times gained nothing: 1.52 in the second sitting.
+
+## Where it stands
+
+Each cell has the median, the longest, and the number of recoveries.
+
+| | `bd9037a` | `ab0227f3` | `9ba724cc` |
+|---|---|---|---|
+| that job | 0.49, 1.7; 68 | 2.65, 16.8; 68 | **0.66, 2.9**; 68 |
+| without the rest | 0.48, 1.2; 51 | 1.76, 9.3; 10 | 0.74, 3.3; 14 |
+| 8 ranks on 8 cores, which was not tuned on | 0.51, 1.2; 51 | 1.29, 3.5; 51 | 0.60, 3.3; 51 |
+| bytes resent in the first row | 3.2 to 3.3% | 2.0 to 2.5% | 2.2 to 2.6% |
+
+The steps are level within 2%. What is left of the median is in the drain: the collector's agent resets up to twelve sockets in turn, at 15 to 35 µs each. Putting that off would only move it past the end of the timing.
+We take the longest recoveries to be an agent's first wake-up, which only an agent that never sleeps could avoid.
