@@ -108,7 +108,7 @@ machine, presumably in its virtual network card. A step took 19.2 to 21.8 ms in 
 
 **So 16 machines do not show the loss.** What 48 add is relays, and a third of the credit for each flow. The next question, for 48 machines: which of those costs the time, or are bare sockets as slow there?
 
-Both. Bare sockets streamed at 397, 301 and 430 MB/s in the course of the sitting. The step's 8.1 MB took them 30, 46 and 28 ms, with the waves that start the burst and find its end, and no halos.
+Bare sockets are slower there too. They streamed at 397, 301 and 430 MB/s in the course of the sitting. The step's 8.1 MB took them 30, 46 and 28 ms, with the waves that start the burst and find its end, and no halos.
 The collector's machine was 68% idle. Each cell has the median of the runs' mean steps in ms, and their range.
 
 | | three turns | nine shorter turns |
