@@ -143,7 +143,9 @@ void SocketConnections::take_events() {
   if (count > 0) last_event_ = now;
   has_polled_ = true;
   is_lively_ = now - last_event_ < kLivelyFor;
-  is_lively_ ? put_off_watcher(kAbsenceOtherwise, now) : watcher_->switch_on();
+  // Otherwise each call would set the timer twice, since arrange_watch() would shorten it again.
+  const Duration absence = outlook_.senders_wait ? kAbsenceWhenAwaited : kAbsenceOtherwise;
+  is_lively_ ? put_off_watcher(absence, now) : watcher_->switch_on();
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     is_stirred_ = true;
     line_is_readable_ |= event.data.u64 == kTheLine;

@@ -37,6 +37,10 @@ class Descriptors(hosted.Hosted, hydra.HydraTest):
         run = self.start("-n", 2, "--local-nodes", 2, UNRULY, "count")
         self.assertEqual((run.code, run.lines("wrong")), (0, []), run.err)
 
+    def test_a_call_after_a_large_message_seldom_sets_a_timer(self):
+        run = self.start("-n", 2, "--local-nodes", 2, UNRULY, "timers")
+        self.assertEqual((run.code, run.lines("wrong")), (0, []), run.err)
+
     @unittest.skipIf(SANITIZERS == "thread", "TSan takes all threads to share one descriptor table")
     def test_a_pipe_that_was_standard_error_during_init_can_be_closed(self):
         self.assert_sums([self.start("-n", 2, UNRULY, "log")], 2)

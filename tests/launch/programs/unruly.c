@@ -24,6 +24,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 enum { kStallSeconds = 13, kMostFiles = 1100, kMostSockets = 980, kNotSupported = 77 };
@@ -117,6 +118,25 @@ static void count_checks_of_descriptors(void) {
   require(atomic_exchange(&fcntl_calls, 0) > 0, "the library's calls are not counted");
   for (int step = 0; step < kSteps; ++step) MPI_Barrier(MPI_COMM_WORLD);
   require(fcntl_calls < kSteps / 10, "descriptors are checked for each message");
+}
+
+static _Atomic int timers_set;
+
+#pragma GCC visibility push(default)
+int timerfd_settime(int fd, int flags, const struct itimerspec* wanted, struct itimerspec* old) {
+  ++timers_set;
+  return (int)syscall(SYS_timerfd_settime, fd, flags, wanted, old);
+}
+#pragma GCC visibility pop
+
+static void count_timers_after_large_messages(void) {
+  enum { kPolls = 5000, kSpare = 50, kPerSecond = 4000 };
+  exchange_slowly();
+  const double began = MPI_Wtime();
+  require(atomic_exchange(&timers_set, 0) > 0, "the library's calls are not counted");
+  for (int poll = 0, found; poll < kPolls; ++poll)
+    MPI_Iprobe(MPI_ANY_SOURCE, 1, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+  require(timers_set < kSpare + kPerSecond * (MPI_Wtime() - began), "each call sets a timer");
 }
 
 /* Standard error goes through a filter during MPI_Init. */
@@ -271,6 +291,7 @@ int main(int argc, char** argv) {
     exchange_slowly();
   }
   if (strcmp(mode, "count") == 0) count_checks_of_descriptors();
+  if (strcmp(mode, "timers") == 0) count_timers_after_large_messages();
   if (strcmp(mode, "fault") == 0) transfer(atoi(argv[2]), atoi(argv[3]));
   if (strcmp(mode, "reduce") == 0) reduce_slowly();
 
