@@ -116,10 +116,13 @@ void FeedACollector() {
 // Each rank swaps bursts with its twin on the other machine. Only the first pair prints its steps.
 void WorkBesideBystanders() {
   constexpr int kBurst = 12;
-  const int pair = Rank() % (Size() / 2);
-  const int twin = (Rank() + Size() / 2) % Size();
-  if (pair != 0) std::printf("pid %d\n", getpid());
+  constexpr int kPairs = 5;
+  const int pair = Rank() % kPairs;
+  const int twin = (Rank() + kPairs) % (2 * kPairs);
+  const bool is_on_further_machine = Rank() >= 2 * kPairs;
+  if (pair != 0 && !is_on_further_machine) std::printf("pid %d\n", getpid());
   MPI_Barrier(MPI_COMM_WORLD);
+  if (is_on_further_machine) return;
   Stream bursts(1);
   for (int step = 1, stops = 0; stops == 0; ++step) {
     const int bytes = pair == 0 ? 60'000 : 20'000;

@@ -12,7 +12,7 @@ import unittest.mock
 
 import processes
 import stranger
-from job_test import SANITIZERS, JobTest, sluice_run
+from job_test import BUILD, SANITIZERS, JobTest, sluice_run
 from network import Network, address
 from recorded_job import FATAL_S, JOIN_PORT, MACHINES, RANKS, NetworkTest
 
@@ -58,13 +58,13 @@ class OnLoopback(JobTest):
         os.sched_setaffinity(0, sorted(cores)[:2])
         self.assertEqual(self.run_job("partners", "results", ranks=4, nodes=4)["lane_packets"], 0)
 
-    @needs_cores(10)
-    def test_ranks_that_are_stopped_in_a_lane_hold_up_no_other(self):
-        """Eight ranks pump for the pair that must go on, and two of them send on its lane."""
+    def lanes_closed_by_stops(self, command):
+        """Eight ranks pump for the pair that must go on while they are stopped."""
         log = self.scratch / "log"
+        environment = {**os.environ, "SLUICE_REPORT": "report", "LD_LIBRARY_PATH": BUILD / "lib"}
         with open(log, "w") as output:
-            job = subprocess.Popen(sluice_run("partners", "bystanders", ranks=10, local_nodes=2,
-                                              report="report"), cwd=self.scratch, stdout=output)
+            job = subprocess.Popen(command, cwd=self.scratch, env=environment,
+                                   stdin=subprocess.DEVNULL, stdout=output)
 
         def advance(seconds):
             goal = log.read_text().count("step") + 3
@@ -85,7 +85,18 @@ class OnLoopback(JobTest):
         self.assertEqual(job.wait(60), 0)
         report = json.loads((self.scratch / "report").read_text())
         self.assertGreater(report["lane_packets"], 1000)
-        self.assertGreater(report["lanes_closed"], 10)
+        return report["lanes_closed"]
+
+    @needs_cores(16)
+    def test_ranks_that_are_stopped_in_a_lane_hold_up_no_other(self):
+        """Two of them send on the pair's lane. Only a job of many machines shares lanes so."""
+        self.assertGreater(self.lanes_closed_by_stops(
+            ["mpiexec.hydra", "-launcher", "fork", "-hosts", "a:5,b:5,c,d,e,f,g,h", "-n", "16",
+             BUILD / "tests/partners", "bystanders"]), 10)
+
+    @needs_cores(10)
+    def test_stopped_ranks_with_lanes_of_their_own_hold_up_no_other(self):
+        self.lanes_closed_by_stops(sluice_run("partners", "bystanders", ranks=10, local_nodes=2))
 
     def test_lanes_can_be_switched_off(self):
         self.enterContext(unittest.mock.patch.dict(os.environ, SLUICE_LANES="off"))
