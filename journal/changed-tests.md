@@ -574,3 +574,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | SI3 | The simulator's check that no receive overtakes another walks the earlier receives by number, where it walked all taken messages and skipped the later receives | The same pairs are checked, in its author's view; nobody else has reviewed it. |
 | DL2 | `an_alert_that_is_held_on_its_way_is_no_machines_stall` failed in 4 of 4 runs, after the collectives of small teams had changed. It cuts the collector off from both roots to hold its alert. But the job began with a barrier, and a stopped machine acknowledges to all that it has heard from, who then stop the roots. So the alert took 4 ms, and the report rightly named the link that held the drain. This one job now starts without the barrier, and so the test moved to the class `Blame`. The cut, times, bursts and assertion are the same | Not yet reviewed. |
 | DL1 | The fake wire and sockets of `stand_in_test.cpp` moved to `quiet_lanes.h`, which the new `lane_keeper_test.cpp` shares. It had not failed, and no case or check has changed | Not yet reviewed. |
+| LT2 | `ranks_that_are_stopped_in_a_lane_hold_up_no_other` failed at 13b486bd, with all steps in time but 1 lane closed, where it demands over 10 as proof that it has met its case. Two runs to look into it passed. As in LT1, no stopped rank sent on the pair's lane any more, since two machines now have [a lane for each rank](small-exchanges.md). The job now has six more machines of one idle rank, which brings back four lanes, and `mpiexec` starts it for the uneven layout. Two runs closed 132 and 156. Limits, pauses, seed and checks are the same. The old layout stays as a second test, without that proof | Needs 16 cores. Not yet reviewed. |
