@@ -31,6 +31,7 @@ set_tests_properties(
   fault.lanes.OnLoopback.results_that_go_one_way_open_lanes
   fault.lanes.OnLoopback.lanes_open_although_the_agents_have_cores
   fault.lanes.OnLoopback.ranks_that_are_stopped_in_a_lane_hold_up_no_other
+  fault.lanes.OnLoopback.stopped_ranks_with_lanes_of_their_own_hold_up_no_other
   fault.lanes.OnTheNetwork.a_calm_network_carries_nearly_every_sum
   fault.lanes.OnTheNetwork.a_firewall_blocks_lanes_from_the_start
   fault.lanes.OnTheNetwork.a_firewall_silences_open_lanes
