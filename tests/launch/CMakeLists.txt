@@ -57,6 +57,8 @@ endif()
 if(SLUICE_SANITIZE)
   get_target_property(sources rtm SOURCES)
   sluice_test_program(quick_rtm ${sources})
+  # The tests find a rank by its name.
+  set_target_properties(quick_rtm PROPERTIES OUTPUT_NAME rtm)
   find_package(PNG REQUIRED)
   target_link_libraries(quick_rtm PRIVATE PNG::PNG CLI11::CLI11)
   set_source_files_properties(${PROJECT_SOURCE_DIR}/examples/rtm/wavefield.cpp
