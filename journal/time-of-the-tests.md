@@ -48,3 +48,8 @@ clang-tidy 2,000. Only the first runs alone. The others take what the release te
 
 At a load of 110, `launch.slurm_allocation` failed once because `srun` said "step creation temporarily disabled, retrying" between two steps, and the test demands an empty
 standard error. The job was right. We take it that Slurm's controller had not yet heard of the first step's end. The test is unchanged.
+
+## The new schedule in practice
+
+At a8a9447f, beside the last check and at a load of 80 to 250, the tests that share the machine took 9 minutes in release, with both other builds beside them. All of ASan's took 10, and TSan's 4.3. The release tests
+that need the whole machine took 2.5. That is about 26 minutes without the linter, so the aim of 20 is not shown; we had no idle host for it.

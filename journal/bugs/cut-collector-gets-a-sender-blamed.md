@@ -23,3 +23,6 @@ more cut off, one of those two was named, unless the other was the second root. 
 **Review of the second fix.** Both reproductions pass. Of eight machines, a cut root was named when the two were cut off together for 8 s, apart, only inwards, or with the second healing first, and when both were frozen.
 A cut of 1 s and a tree of radix 2 gave an `alert`, as did a cut collector among 4, 6 or 13 machines. But [a collector that is itself a root got a sound machine blamed](cut-root-blames-its-child.md), and so did two cut machines of four.
 The table of kinds in operating.md lacked the new one.
+
+**Still open, rarely.** At bb634214, at a load of over 100, `the_collector_is_not_blamed_for_roots_that_are_cut_off` failed once: the report gave the stall as the collector's alert, and not as a root's link.
+In that run machine 0 was fenced as the cut healed, so we take it that its account of the cut came too late for the report. The job's results were right. 48 runs to reproduce it all named machine 0. No fix was tried, and the test is unchanged.
