@@ -562,16 +562,17 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | EG3 | The ranks of MPICH 5's test on several hosts get SIGUSR1's default action back (LD3). TSan's suppression holds only in the two tests that replace the descriptors (LD6). Naming the replacing function was narrower still, but TSan lost its stack in one run of three. The old pattern `^epoll_wait$` never matched the interceptor's name, so that test failed in about one run of six. The audit gains `lanes-meddled-always`, in which every segment meets a trick, and `lanes-replayed`, in which a running job gets segments twice (LA2) | **Stricter** for SIGUSR1 and for the audit; both new scenarios kept their promises when we ran them. The suppression holds in fewer tests, but it now matches, so in those two it does hide any race whose access is `epoll_wait`. That is what LD6 had accepted. |
 | EG4 | `run_job` no longer takes a process that is older than its job for one that the job has left. Its list of earlier processes missed an orphan in 17 of 400 tries while the parent was dying, as the sweeper of a killed machine is in `fault.collectives.Fatal.machine_killed` | **As strict.** It leaves out only processes that began before the launcher, which the job cannot have started. One of the same clock tick still counts. |
 | EG5 | The tests of a sentinel that misses an `execv` and of a helper with the program's id were expected to fail, and must now pass. The first runs under all four launchers, so it demands no line of ours where it demanded an empty standard error. The second's wrapper now collects the helper that it kills, which would otherwise fail the job as an orphan | **Stricter,** since both must now pass, and the first under four launchers. It would no longer notice a line on standard error that lacks `sluice:`. The second demands the same exit code and checkpoint, and passed when we ran it. |
-| CO1 | The new `DifferentShares.AreNoticedByEveryRankOfASmallTeam` failed when [short reduce-scatters went back to the tree](collectives-between-machines.md#where-it-stands). It now sets `short_bytes`, so that its vectors still halve. Its assertions are the same | It no longer covers short vectors, whose shares only the stamp compares, as at ab0227f3. It is no fault test; nobody else has reviewed it. |
+| CO3 | The new `DifferentShares.AreNoticedByEveryRankOfASmallTeam` failed when [short reduce-scatters went back to the tree](collectives-between-machines.md#where-it-stands). It now sets `short_bytes`, so that its vectors still halve. Its assertions are the same | **Narrower than its first form, but no check of `ab0227f3` is lost.** The first form demanded more of short vectors than the documents promise. In real jobs with unequal shares, short ones too, every rank that had a share got an error. |
 | CA1 | `AShortAllreduceOnFourMachinesHasNoRankSendToTwoOfThem` lost its assertion that no rank sends to two machines, and that part of its name. It had not failed: the couriers that it described were [removed](bulletins.md#between-machines) | **Looser, and rightly so.** The assertion described a mechanism that is gone, and no promise. The count of messages between machines stays exact. |
 | LT1 | A rank now has a lane of its own, up to four. So with the eight ranks of `ranks_that_are_stopped_in_a_lane_hold_up_no_other` no stopped rank sent on the lane of the pair that must go on. The test then failed once, with all steps in time but only 9 lanes closed, where it demands over 10 as proof that it has met its case. It now has ten ranks, so that one on each machine shares that lane, as before. The simulator draws how many lanes two machines may have, so that its ranks still share them | **As strict.** The load was changed after a failure, but the old one no longer met its case: with four lanes, only a fifth rank shares the first one's. Limits, pauses, seed and checks are the same, and more ranks are stopped. It passed when we ran it. Hosts with 8 or 9 cores no longer run it. |
 | LT2 | The long spin went from 2 to 4 ms. So that ranks still fall asleep in them, the pauses of `wakeups.cpp` reach 5 ms and not 3, and those of the scene `sleepers` last 5 ms and not 2 | **As strict.** With the old pauses a rank would seldom have fallen asleep, so the tests would have passed without meeting their case. A given end of a spin is now met by three fifths as many pauses. |
 | HA1 | `LockKind::kSharedAhead` is gone, since a reader now queues and then asks to pass. The simulator's readers send `kJumpQueue` after half of their queued requests, where half used to ask with that kind. The unit test of `LockWord` makes the same two checks through `try_lock_for_queue`. No check or limit has changed | **As strict.** The same two states of the word are checked, and the simulator's readers pass as often as before. They ask only once, so the repeated asking during a pause is tested only by `mpi.windows`. |
-| CL1 | The simulator's check that no address leaves a machine reads the first word of a request-to-send's payload, which may now [enclose data](calls-in-a-node.md#synchronous-sends) behind that word. It had not failed | As strict, in its author's view; nobody else has reviewed it. The word is the only place for an address, and the receiver refuses any length but that of the data. |
-| MV2 | Two unit tests of `WaitHistory` now lose four time slices where they lost one, since [one no longer counts for 2 s](stolen-time.md). Their assertions are the same, and a new test covers single losses | They follow an intended change, and are no fault tests; nobody else has reviewed it. |
-| SI1 | Under a sanitizer, the tests of losses with `--restarts` run an `rtm` whose `wavefield.cpp` is not sanitized, apart from `restarts.Losses.a_killed_rank`. They reserve two processors and not four. Their faults, limits and checks are the same, and none had failed ([time-of-the-tests.md](time-of-the-tests.md)) | As strict, in its author's view; nobody else has reviewed it. |
-| SI2 | A planted bug's run ends after the first complaint that its test demands, and not after 30 failures. `make test` runs the tests that mostly wait in a second ctest, and ASan's that need the whole machine before its others | As strict, in its author's view; nobody else has reviewed it. |
-| SI3 | The simulator's check that no receive overtakes another walks the earlier receives by number, where it walked all taken messages and skipped the later receives | The same pairs are checked, in its author's view; nobody else has reviewed it. |
-| DL2 | `an_alert_that_is_held_on_its_way_is_no_machines_stall` failed in 4 of 4 runs, after the collectives of small teams had changed. It cuts the collector off from both roots to hold its alert. But the job began with a barrier, and a stopped machine acknowledges to all that it has heard from, who then stop the roots. So the alert took 4 ms, and the report rightly named the link that held the drain. This one job now starts without the barrier, and so the test moved to the class `Blame`. The cut, times, bursts and assertion are the same | Not yet reviewed. |
-| DL1 | The fake wire and sockets of `stand_in_test.cpp` moved to `quiet_lanes.h`, which the new `lane_keeper_test.cpp` shares. It had not failed, and no case or check has changed | Not yet reviewed. |
-| LT2 | `ranks_that_are_stopped_in_a_lane_hold_up_no_other` failed at 13b486bd, with all steps in time but 1 lane closed, where it demands over 10 as proof that it has met its case. Two runs to look into it passed. As in LT1, no stopped rank sent on the pair's lane any more, since two machines now have [a lane for each rank](small-exchanges.md). The job now has six more machines of one idle rank, which brings back four lanes, and `mpiexec` starts it for the uneven layout. Two runs closed 132 and 156. Limits, pauses, seed and checks are the same. The old layout stays as a second test, without that proof | Needs 16 cores. Not yet reviewed. |
+| CL1 | The simulator's check that no address leaves a machine reads the first word of a request-to-send's payload, which may now [enclose data](calls-in-a-node.md#synchronous-sends) behind that word. It had not failed | **As strict.** The same word meets the same bound. What follows it must be the message's data, which the receive's check compares. |
+| MV2 | Two unit tests of `WaitHistory` now lose four time slices where they lost one, since [one no longer counts for 2 s](stolen-time.md). Their assertions are the same, and a new test covers single losses | **Sound.** The old tests described a rule that was changed on purpose, and no promise. None now demands that a single lost slice counts at all. |
+| SI1 | Under a sanitizer, the tests of losses with `--restarts` run an `rtm` whose `wavefield.cpp` is not sanitized, apart from `restarts.Losses.a_killed_rank`. They reserve two processors and not four. Their faults, limits and checks are the same, and none had failed ([time-of-the-tests.md](time-of-the-tests.md)) | **As strict for Sluice,** which is still sanitized throughout. The new program's name broke `join_restarts.Losses.a_killed_rank`, which finds a rank by it. The program was then renamed, and the test was left alone. We read this and did not run it. |
+| SI2 | A planted bug's run ends after the first complaint that its test demands, and not after 30 failures. `make test` runs the tests that mostly wait in a second ctest, and ASan's that need the whole machine before its others | **As strict.** The same complaint must come within the same seeds, and the three ctests together still select every test. A crash of a planted build after its first complaint is no longer seen. Tests with time limits now meet more load. |
+| SI3 | The simulator's check that no receive overtakes another walks the earlier receives by number, where it walked all taken messages and skipped the later receives | **As strict.** A receive takes at most one message, so the new walk visits exactly the pairs that the old one did not skip. |
+| DL2 | `an_alert_that_is_held_on_its_way_is_no_machines_stall` failed in 4 of 4 runs, after the collectives of small teams had changed. It cuts the collector off from both roots to hold its alert. But the job began with a barrier, and a stopped machine acknowledges to all that it has heard from, who then stop the roots. So the alert took 4 ms, and the report rightly named the link that held the drain. This one job now starts without the barrier, and so the test moved to the class `Blame`. The cut, times, bursts and assertion are the same | **The old test was wrong, and the new one is as strict.** It took for granted that no other way carries the stop, which nothing promises. If the alert gets through again, the assertion fails again, so it cannot pass without meeting its case. All other jobs keep their barrier. It passed when we ran it. |
+| DL1 | The fake wire and sockets of `stand_in_test.cpp` moved to `quiet_lanes.h`, which the new `lane_keeper_test.cpp` shares. It had not failed, and no case or check has changed | **As strict.** The fakes give the same answers, with the same limits. |
+| LT3 | `ranks_that_are_stopped_in_a_lane_hold_up_no_other` failed at 13b486bd, with all steps in time but 1 lane closed, where it demands over 10 as proof that it has met its case. Two runs to look into it passed. As in LT1, no stopped rank sent on the pair's lane any more, since two machines now have [a lane for each rank](small-exchanges.md). The job now has six more machines of one idle rank, which brings back four lanes, and `mpiexec` starts it for the uneven layout. Two runs closed 132 and 156. Limits, pauses, seed and checks are the same. The old layout stays as a second test, without that proof | **As strict.** The layout was changed after a failure, but the old one no longer met its case, and its proof said so. The same eight ranks are stopped for the same times, and over 10 lanes must still close. The old layout keeps all its other checks. It passed when we ran it, beside the CI. Hosts with 10 to 15 cores run only the second test. |
+| RV4 | A simulated rank now polls a lane's socket by its level, and looks up to 48 times in a spin, since [real ones do](small-exchanges.md). The simulator's heap of events and its filling of payloads became cheaper. No check has changed | The review added this row. **As strict.** The model follows the product, and the agent still gets each arrival only once. The heap keeps its order, and the payloads their bytes. But a spin draws more numbers, so a kept seed with lanes may take another course. The simulator has no peeking, no halos that are left in sockets, and no chain of wake-ups, so only real processes test those. |

@@ -2,7 +2,7 @@
 
 These are the promises that could be seen to break, as the project's brief and documents made them at `1c29f27`. A row keeps its id and its
 wording even where the code falls short of it. Add new rows at the end of a table.
-[The newest check](#the-last-check-with-lanes-bulletins-windows-restarts-and-gpu-buffers) is at the end of this page.
+[The last check](#the-last-check) is at the end of this page.
 
 A test is named as ctest knows it, or by the beginning that several share: `ctest --preset release -R '^launch.join'` runs one. The results are those of `3375105`, in the release build, on one busy host of 32 cores.
 All ctest tests on this page passed in one run of CI there, except `launch.slurm_ending` (see D53). [Other checks](#other-checks-of-that-commit) were made beside it.
@@ -159,7 +159,7 @@ The last checks were also made by people who wrote none of the fixes. The runtim
 | 1,000 more (seeds 991000 to 991999) | `2db550f` | All kept them, with 2,713 faults, 14,036,171 messages and 46,740 recoveries |
 | 103 reproductions of the bugs that were open at `1c29f27`, and the 14 about failure twice more | `a628ae2` | None showed its bug |
 
-## The last check, with lanes, bulletins, windows, restarts and GPU buffers
+## The first check with lanes, bulletins, windows, restarts and GPU buffers
 
 This was made on `148cf19c` by a model that wrote none of the code, with programs that are not in this repository. No failure was rerun to make it pass.
 The rows above still hold as promises, except that lanes have replaced the datagrams of D41, and that a lost machine gives exit code 75 in D16. These are new:
@@ -212,3 +212,52 @@ which Sluice rightly announced. The mistake was the check's: with four ranks, ev
 client's calls under ASan and TSan.
 
 **Not checked here:** the fuzzers, which the CI runs; a writer's longest wait; accesses outside a window; restarts under Slurm, or with a lost front; more than one host; and any other kernel or processor.
+
+## The last check
+
+This was made on `a8a9447f` by a model that wrote none of the code, with the promises and the method of the section above. No failure was rerun to make it pass.
+About 20 jobs at a time shared 8 cores, beside the CI. **No message was lost, altered, doubled or reordered, and no result was wrong.** But in the simulator, two errors came too late and one healthy job failed.
+
+| Check | Result |
+|---|---|
+| 129 recorded jobs with chosen faults, and 24 doctored records | All kept their promises, with 252 faults, 1,985,792 messages and 5,478 recoveries. Every doctored record was rejected |
+| 1,000 with random faults (seeds 2000000 to 2000999) | 999 kept them and one is void, with 2,697 faults, 10,706,457 messages and 46,730 recoveries in all |
+| 200 with the wider client (seeds 2004000 to 2004199) | All kept them, with 562 faults and 9,720 recoveries. They checked 66,465 rows for L2, 353,668 results for C1, 234,728 for W1 and 88,320 for G1 |
+| Lanes in those jobs, for L1 | 986 of the 1,329 reported packets on lanes, 9.7 million in all |
+| 100 with `--restarts 3 --spares 2` (seeds 2005100 to 2005199) | All kept R1 and R2, with 140 faults and 174 attempts |
+| 4,600,000 simulator seeds (50000000 to 54599999) | **5 failed, and still do.** The 14 seeds of the section above pass. The aim was five million, but the CI left too little time |
+
+- **In simulator seed 53935683 a healthy job fails,** with "machine 8 took no data for 26.4 s". From the start, machine 0 and then machine 8 are each cut off twice for 9.5 s, with gaps of 115 to 286 ms. Those are longer than the limits ask for,
+  so we count it as a fault of the runtime, and it is **open**. It passes without `d58f395e`, which cured [other such seeds](rare-seeds.md). We did not find out whether that commit is the cause or only moves the timing.
+- **Seed 51382274 breaks P6 by 87 ms.** Machine 0 of three is cut off for 9.5 s. Just after that begins, the path between the other two is cut for good. That path is outside the tree, and by the trace it has nothing
+  to carry until the first cut has healed. Its 20 s count from then, so the error comes 30.09 s after its cut. The seed fails in the same way with the links of `ab0227f3`. It was not fixed, and [the limits](../docs/limits.md#failure) now have a row for it.
+- **The other three seeds** also fail with the links of `ab0227f3`. In 53561731 a machine is cut off for 24 s from its first dial, and corruption follows. The others fail after 20 s, but that machine only after 35.7 s.
+  In 54298818 congestion keeps the cause of a failure from one machine. The limits allow both, and the simulator's checker does not. Seed 53298101 is reported as a hang, but all ranks have finished, and under congestion
+  the last agent exits with 0 some 2 s later. Those times come from copies of the simulator with longer limits.
+- **The job of seed 2000725 is void.** On the busy host the check ended a refusal of 8 s too late. By its record the refusal lasted 11.1 s, so the job was right to fail.
+- **With several faults, P6 has little slack.** The latest errors came after 29.6 s (seed 2004015, with corruption and a second cut of 9.5 s) and 29.0 s (a cut and five pauses).
+
+**What is new since `ab0227f3`** was also tried with small programs, on local nodes but for the last row.
+
+| Subject | Trial | Result |
+|---|---|---|
+| Short synchronous sends | 323,930 messages of up to 4,000 bytes, most of them synchronous, and 53,093 cancels. They met probes, wildcards, truncation, gaps in the datatype, pools of 16 KiB and stopped ranks | All were right, and no synchronous send completed before its receive had begun |
+| Ranks that poll few lanes | A token on random ways, to ranks that wait, test or probe, on up to 8 lanes between two machines. Ranks were stopped or killed, closed all descriptors, or had none to spare | No wake-up was lost. Where no rank was stopped, the slowest hop took 38 ms |
+| Halos that are left in sockets | Synchronous halos of 32 to 640 kB, and rows of `MPI_Iallreduce`, while one rank sleeps for 0.5 s | The others went on within 23 ms |
+| Recoveries beside such halos | Three runs of 30, in turn with `ab0227f3` and `bd9037a` | Medians of 0.5 to 0.8 ms, against 0.5 to 1.1 and 3.4 to 3.7. The worst took 14 ms, against 18 and 9 |
+| Collectives of small teams | 12 calls in three forms, with lengths around the thresholds. 35 jobs of 3 to 65 ranks on 2 to 17 nodes | Every rank had the bits that `bd9037a` gives on one node |
+| Ranks that disagree about a length | 983 cases of nine calls | No wrong result, and no write past a buffer. In 153 some rank waited |
+| Subarrays and distributed arrays | 30,000 random types | The extents, packed data and counts of `bd9037a` |
+| The chain of wake-ups | 70 and 200 ranks queue at a stopped collector, and nine in ten are then stopped. The collector resumes, and waits, polls once or sleeps | The other writers finished within 27 ms in all 24 rounds |
+| A stopped front | 45 s | The job succeeded |
+| Redials in a start | 12 recorded jobs with four cuts of 9.1 s, 0.4 s apart | All finished |
+
+**One loss that the documents allow.** If the ranks of an `MPI_Alltoall` in a small team disagree so far that only some send parcels, a rank can now wait for ever. At `bd9037a` none did.
+With the default handler, another rank's error ended the job in 20 of 20 trials. With `MPI_ERRORS_RETURN` the deadlock was announced. Both were tried at `39e54e8d`.
+
+**On `13b486bd`,** one small fix earlier, the 129 jobs with chosen faults kept their promises too. Of 100 with restarts, 2005033 had an agent killed during `MPI_Finalize`. Two machines exited with 75 and four with 0,
+and all results were right. That is [the known limit](bugs/exit-codes-differ-at-the-end.md). The simulator's binary is the same at both commits.
+
+**The check's own mistakes.** Three of the small programs first complained wrongly, and were corrected: one went on after a job-fatal error, one left messages unreceived, and one overran its own array.
+
+**Not checked here:** more than 8 lanes between two machines, since the check had only 16 cores; the fuzzers and sanitizers, which the CI runs; C3 for threads, and W3; a real GPU; restarts under Slurm; and more than one host.

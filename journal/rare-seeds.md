@@ -1,6 +1,6 @@
 # The seeds that failed once in a million
 
-**The problem.** [The last check](promises-checked.md) ran 2.85 million seeds, and 14 failed. It blamed the checker for twelve and a limit for one, and left one open.
+**The problem.** [The check of `148cf19c`](promises-checked.md) ran 2.85 million seeds, and 14 failed. It blamed the checker for twelve and a limit for one, and left one open.
 All 14 were faults of the runtime. No check was changed. Each fix has a unit test that fails without it.
 
 | Seeds | Cause | Fix |

@@ -24,7 +24,7 @@ which a healthy job must survive, and the keeper may hold output.
 Commit 32e0a129 tried the other choice: both gave up after the term of a lease, 30 s. A healthy job then outlived a cut of its login node for only 25 s. Its ranks also ran on until the cut healed,
 so a script that started the job again at once could overlap them. We took it out, since it lost up to 30 hours of work to save 10 idle minutes.
 
-**An agent that is killed after the end** (seed 1805021 of [the last check](../promises-checked.md)) leaves its machine of a `--join` with 75 and the others with 0. That stays. The others can vouch for the ranks' exit codes, but only the dead
+**An agent that is killed after the end** (seed 1805021 of [the independent check](../promises-checked.md)) leaves its machine of a `--join` with 75 and the others with 0. That stays. The others can vouch for the ranks' exit codes, but only the dead
 agent knew whether the processes that its ranks left running had succeeded, so a 0 would be a guess.
 
 These remain as limits:
