@@ -63,4 +63,3 @@ if(NOT SLUICE_SANITIZE)  # a sanitizer must be the first library loaded
   sluice_job_tests(clock WallClock 1)
 endif()
 set_tests_properties(fault.processes.Fatal.kills_at_peak_traffic PROPERTIES COST ${starts_first})
-sluice_label_waiting_tests()

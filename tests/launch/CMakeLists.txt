@@ -41,7 +41,6 @@ foreach(suite ${suites})
   endif()
 endforeach()
 set_tests_properties(launch.scale PROPERTIES RUN_SERIAL TRUE LABELS whole_machine)
-sluice_label_waiting_tests("Losses|launch.(check|confined|scale|stray_stores)$")
 if(SLUICE_SANITIZE)
   # Thousands of sanitized processes do not fit in memory, and others' faults are not ours.
   set_tests_properties(launch.scale launch.system_library launch.slurm

@@ -59,18 +59,3 @@ function(sluice_job_tests path class processors)
     endif()
   endforeach()
 endfunction()
-
-# sluice_label_waiting_tests([EXCEPT_REGEX]) says that this folder's tests mostly wait, apart from
-# those that ask for several processors. tools/run-checks runs them beside all the others.
-function(sluice_label_waiting_tests)
-  get_property(names DIRECTORY PROPERTY TESTS)
-  if(ARGN)
-    list(FILTER names EXCLUDE REGEX ${ARGN})
-  endif()
-  foreach(name IN LISTS names)
-    get_test_property(${name} PROCESSORS processors)
-    if(NOT processors GREATER 1)
-      set_property(TEST ${name} APPEND PROPERTY LABELS waits)
-    endif()
-  endforeach()
-endfunction()
