@@ -53,3 +53,7 @@ standard error. The job was right. We take it that Slurm's controller had not ye
 
 At a8a9447f, beside the last check and at a load of 80 to 250, the tests that share the machine took 9 minutes in release, with both other builds beside them. All of ASan's took 10, and TSan's 4.3. The release tests
 that need the whole machine took 2.5. That is about 26 minutes without the linter, so the aim of 20 is not shown; we had no idle host for it.
+
+**We took the second ctest (1d3bba1c) out again.** In two runs on that host, four of its tests failed that had always passed: `launch.hydra_silence`, and three of `fault.fence.OnTheNetwork` that ask who is blamed for a stall.
+In two of those, under ASan, sound machines had themselves stalled for 106 and 573 ms. Other work caused much of that load, so the schedule is not proven guilty. But the single ctest has passed whole beside such work,
+and this one never did. The quicker `rtm` and planted bugs stay.
