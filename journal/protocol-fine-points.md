@@ -241,7 +241,7 @@ The code is in `agent/recovery/timing.cpp` and `agent/recovery/freeze_watch.h`.
 
 The report gives two times for each recovery. Its *time* runs from the first rejection until every running machine has
 resumed. A machine is left out only if its own timer shows that it was frozen for over 20 ms, it resumed within 20 ms of
-waking, and it had not overflowed. To notice a freeze, an idle agent wakes every 50 ms, and every 4 ms while it is
+waking, and it had neither overflowed nor [been cut off](bugs/freeze-excuses-a-cut.md). To notice a freeze, an idle agent wakes every 50 ms, and every 4 ms while it is
 stopped. The *strict time* leaves nobody out.
 
 The first rejection and the last resume happen on different machines, whose clocks need not agree. So about 50 ms after

@@ -24,5 +24,10 @@ more cut off, one of those two was named, unless the other was the second root. 
 A cut of 1 s and a tree of radix 2 gave an `alert`, as did a cut collector among 4, 6 or 13 machines. But [a collector that is itself a root got a sound machine blamed](cut-root-blames-its-child.md), and so did two cut machines of four.
 The table of kinds in operating.md lacked the new one.
 
-**Still open, rarely.** At bb634214, at a load of over 100, `the_collector_is_not_blamed_for_roots_that_are_cut_off` failed once: the report gave the stall as the collector's alert, and not as a root's link.
-In that run machine 0 was fenced as the cut healed, so we take it that its account of the cut came too late for the report. The job's results were right. 48 runs to reproduce it all named machine 0. No fix was tried, and the test is unchanged.
+**A third fix.** At bb634214, at a load of over 100, `the_collector_is_not_blamed_for_roots_that_are_cut_off` failed once: the report gave the stall as the collector's alert, and not as a root's link.
+48 reruns passed. Machine 0 had been fenced, so we first guessed that its account came too late for the report. That was wrong.
+
+Links come back one by one. The alert reached the second root first, which stopped and resumed machine 0 before that had heard from any other machine. But machine 0 noted a quiet spell only when a record ended it,
+so at its resume it knew of none. Now a spell that still lasts counts too.
+
+Healing the second root 1 s before machine 0 forces that order. The collector was then named in 3 of 3 runs, and with the fix in none of 3. The unit tests `LateAlert` keep the case.

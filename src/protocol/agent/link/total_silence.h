@@ -1,5 +1,5 @@
-// A time in which no frame reached this machine on any link. It decides nothing: the report shows
-// it as evidence that a machine was late because its network had stalled.
+// A time in which no frame reached this machine on any link. Only the report uses it, as
+// evidence that a machine was late because its network had stalled.
 #pragma once
 
 #include <algorithm>
@@ -19,7 +19,9 @@ class TotalSilence {
     ended_ = now;
   }
   Duration length() const { return length_; }
+  Time began() const { return ended_ - length_; }
   Time ended() const { return ended_; }
+  Time last_frame() const { return last_frame_; }
 
  private:
   Time last_frame_ = kNever;

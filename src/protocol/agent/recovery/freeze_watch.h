@@ -4,7 +4,10 @@
 // stop reaches it has no other way to know. It costs nothing while the agent is busy anyway.
 #pragma once
 
-#include "base/types.h"
+#include <utility>
+
+#include "protocol/agent/link/total_silence.h"
+#include "protocol/common/liveness.h"
 
 namespace sluice {
 
@@ -18,12 +21,15 @@ class FreezeWatch {
   static constexpr Duration kShortestFreeze = std::chrono::milliseconds(20);
   // A machine that resumes later than this after waking was slow for some other reason too.
   static constexpr Duration kWakingTime = std::chrono::milliseconds(20);
+  // A machine that runs for longer than this without a frame on any link is cut off.
+  static constexpr Duration kShortestCut = 2 * kHeartbeatInterval;
 
-  explicit FreezeWatch(Time now) : last_awake_(now) {}
+  FreezeWatch(const link::TotalSilence& silence, Time now) : silence_(silence), last_awake_(now) {}
 
   // Returns by how much the timer was missed, or zero.
   Duration observe(Time now) {
     const Duration lateness = std::max(now - deadline(), Duration{});
+    watch_for_a_cut(now - last_awake_ - lateness);
     last_awake_ = now;
     if (lateness > kShortestFreeze) {
       woke_at_ = now;
@@ -38,12 +44,27 @@ class FreezeWatch {
   Duration freeze_just_ended() const {
     return last_awake_ - woke_at_ <= kWakingTime ? last_freeze_ : Duration{};
   }
+  // A freeze at the end of a cut must not excuse the cut.
+  bool explains_a_late_resume() const {
+    return freeze_just_ended() > Duration{} && silence_.began() != cut_began_;
+  }
 
  private:
+  void watch_for_a_cut(Duration ran_for) {
+    const bool has_heard =
+        std::exchange(last_frame_, silence_.last_frame()) != silence_.last_frame();
+    ran_since_frame_ = has_heard ? Duration{} : ran_since_frame_ + ran_for;
+    if (ran_since_frame_ > kShortestCut) cut_began_ = last_frame_;
+  }
+
+  const link::TotalSilence& silence_;
   Duration tick_ = kTick;
   Time last_awake_;
   Time woke_at_{};
   Duration last_freeze_{};
+  Time last_frame_ = kNever;
+  Duration ran_since_frame_{};
+  Time cut_began_ = kNever;
 };
 
 }  // namespace sluice

@@ -21,6 +21,12 @@ class QuietSpell {
     }
     last_record_ = std::max(last_record_, now);
   }
+  // Links come back one by one, so a recovery can end before the spell does.
+  QuietSpell as_of(Time now) const {
+    QuietSpell spell = *this;
+    spell.on_record(now);
+    return spell;
+  }
   bool covers_most_of(Time from, Duration length) const {
     return std::min(ended_, from + length) - std::max(began_, from) > length / 2;
   }

@@ -26,7 +26,7 @@ Recovery::Recovery(const JobSettings& job, const RecoveryLimits& limits, NodeId 
       traffic_(traffic),
       drain_(job.shape.nodes, self, links),
       fan_ins_(make_fan_ins(job, limits, self, links)),
-      freeze_watch_(now),
+      freeze_watch_(links.total_silence(), now),
       timing_(job.shape, fan_ins_[0].tree(), self, links, log_, now),
       now_(now) {
   const FanIn* root = as_root();
@@ -250,7 +250,7 @@ void Recovery::resume(Time now) {
   if (!followers_.empty()) traffic_.write_links(now);
 
   observe(traffic_.read_clock());
-  const bool has_just_woken = freeze_watch_.freeze_just_ended() > Duration{};
+  const bool was_only_frozen = freeze_watch_.explains_a_late_resume();
   ++epochs_ended_;
   drain_.end();
   freeze_watch_.set_stopped(false);
@@ -259,7 +259,7 @@ void Recovery::resume(Time now) {
   now = observe(traffic_.read_clock());
 
   const bool has_overflowed = events_.first_rank >= 0;
-  const bool is_excused = has_just_woken && !has_overflowed;
+  const bool is_excused = was_only_frozen && !has_overflowed;
   if (is_excused) SLUICE_MARK("recovery: a frozen machine was excused");
   events_.strictly_resumed = now;
   events_.resumed = is_excused ? kNever : now;

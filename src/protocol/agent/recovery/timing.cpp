@@ -123,7 +123,7 @@ RecoveryTiming::RecoveryTiming(const JobShape& shape, const Tree& tree, NodeId s
       children_(tree.child_count()) {}
 
 void RecoveryTiming::add(const RecoveryEvents& own, Time now) {
-  entries_.push_back({own, now + kQuestionDelay, quiet_spell_});
+  entries_.push_back({own, now + kQuestionDelay, quiet_spell_.as_of(now)});
 }
 
 void RecoveryTiming::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now) {

@@ -148,5 +148,134 @@ TEST_P(RecoveryTime, SuspensionBeforeTheResumeCounts) {
   expect_reported_closely();
 }
 
+// The root overflows, and goes on without the child.
+class LateResume : public ::testing::Test {
+ protected:
+  LateResume() {
+    network.open_both(LinkWatch::kAlways);
+    run(1s);
+  }
+
+  void run(Duration length) {
+    for (const Time end = network.now + length; network.now < end; network.run(1ms)) {
+      root.recovery.advance(network.now);
+      if (!child.host.is_paused) child.recovery.advance(network.now);
+    }
+  }
+
+  void freeze_child_for(Duration length) {
+    child.host.is_paused = true;
+    run(length);
+    child.host.is_paused = false;
+  }
+
+  RecoveryRecord record() {
+    run(1s);
+    return root.recovery.log().latest().at(0);
+  }
+
+  FakeNetwork network;
+  Member root{*network.a, RecoveryScope::kGlobal};
+  Member child{*network.b, RecoveryScope::kGlobal};
+};
+
+TEST_F(LateResume, AFreezeIsExcused) {
+  root.recovery.on_overflow(0, network.now);
+  freeze_child_for(5s);
+  EXPECT_EQ(record().machines_excused, 1);
+  EXPECT_LT(record().total(), 100ms);
+}
+
+TEST_F(LateResume, AFreezeLongAfterACutIsExcused) {
+  root.host.is_cut = true;
+  run(1s);
+  root.host.is_cut = false;
+  run(3s);
+  root.recovery.on_overflow(0, network.now);
+  freeze_child_for(200ms);
+  EXPECT_EQ(record().machines_excused, 1);
+}
+
+TEST_F(LateResume, AFreezeAtTheEndOfACutDoesNotExcuseTheCut) {
+  root.host.is_cut = true;
+  root.recovery.on_overflow(0, network.now);
+  run(5s);
+  root.host.is_cut = false;
+  for (int turn = 0; turn < 5'000 && !child.stopped_at; ++turn) run(1ms);
+  ASSERT_TRUE(child.stopped_at && !child.resumed_at);
+  freeze_child_for(100ms);
+  const RecoveryRecord late = record();
+  EXPECT_EQ(late.machines_excused, 0);
+  EXPECT_GE(late.total(), 5s);
+  EXPECT_EQ(late.stall.node, 1);
+  EXPECT_EQ(late.last_machine, 1);
+  EXPECT_GE(late.last_machine_silence, 5s);
+}
+
+// Machine 0 of eight hears of the overflow of machine 7 two seconds late, from the other root.
+class LateAlert : public ::testing::Test {
+ protected:
+  LateAlert() {
+    for (const NodeId child : tree.children()) host.links.open(child, LinkWatch::kAlways);
+  }
+
+  static LinkConfig config() {
+    LinkConfig config = FakeNetwork::config_of(0);
+    config.nodes = 8;
+    return config;
+  }
+
+  void resume() {
+    timing.add({.began = start,
+                .root_stopped = resumed,
+                .decided = resumed,
+                .resumed = resumed,
+                .strictly_resumed = resumed,
+                .first_rank = 7},
+               resumed);
+  }
+
+  // The children answer at once, and have nothing to add.
+  Stall stall() {
+    const Time now = resumed + 1s;
+    timing.advance(1, now);
+    RecordBytes answer;
+    put_value(answer, std::array<Duration, 3>{});
+    put_list(answer, std::vector<RecoveryEvents>(1));
+    for (const NodeId child : tree.children()) {
+      timing.on_record_from_no_root(now);
+      timing.on_record(child, RecordKind::kTimingReply, answer, now);
+    }
+    timing.advance(1, now);
+    return log.latest().at(0).stall;
+  }
+
+  FakeNetwork network;
+  FakeNetwork::Host host{network, config()};
+  const Time start = network.now;
+  const Time resumed = start + 2s;
+  const JobSettings job{.shape = {.ranks = 8, .nodes = 8}};
+  const Tree tree{job, 0};
+  RecoveryLog log;
+  RecoveryTiming timing{job.shape, tree, 0, host.links, log, start};
+};
+
+TEST_F(LateAlert, MachineZeroIsBlamedIfItsChildrenHaveOnlyJustComeBack) {
+  timing.on_record_from_no_root(resumed - 1ms);
+  resume();
+  EXPECT_EQ(stall().node, 0);
+}
+
+TEST_F(LateAlert, MachineZeroIsBlamedIfItIsStillCutOffFromItsChildren) {
+  resume();
+  EXPECT_EQ(stall().node, 0);
+}
+
+TEST_F(LateAlert, MachineZeroIsNotBlamedIfItHeardItsChildrenMeanwhile) {
+  timing.on_record_from_no_root(start + 1s);
+  resume();
+  EXPECT_EQ(stall().kind, Stall::Kind::kAlert);
+}
+
 }  // namespace
 }  // namespace sluice::testing
