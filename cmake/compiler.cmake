@@ -28,6 +28,10 @@ if(SLUICE_SANITIZE)
   add_link_options(-fsanitize=${SLUICE_SANITIZE})
   # Clang 14 cannot compile coroutines with this check.
   add_compile_options($<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=function>)
+  add_library(sanitizer_defaults INTERFACE IMPORTED)
+  target_sources(sanitizer_defaults INTERFACE
+    $<$<STREQUAL:$<TARGET_PROPERTY:TYPE>,EXECUTABLE>:${CMAKE_CURRENT_LIST_DIR}/sanitizer_defaults.c>)
+  link_libraries(sanitizer_defaults)
 endif()
 
 find_program(CCACHE ccache)

@@ -14,7 +14,7 @@ import uuid
 from pathlib import Path
 
 import processes
-from job_test import HYDRA, SANITIZERS, SLUICE, exit_code_of_tcp_check, free_port, scratch_folder
+from job_test import HYDRA, SANITIZERS, SLUICE, SOURCE, exit_code_of_tcp_check, free_port, scratch_folder
 
 PROGRAMS = Path(__file__).resolve().parent / "programs"
 SECRET = "open-sesame-7f3a"
@@ -30,7 +30,7 @@ def subject():
     directory = tempfile.mkdtemp()
     atexit.register(shutil.rmtree, directory)
     program = f"{directory}/subject"
-    flags = [f"-fsanitize={SANITIZERS}"] if SANITIZERS else []
+    flags = [f"-fsanitize={SANITIZERS}", SOURCE / "cmake/sanitizer_defaults.c"] if SANITIZERS else []
     subprocess.run(["mpicc.mpich", *flags, PROGRAMS / "subject.c", "-o", program], check=True)
     return program
 

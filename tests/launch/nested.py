@@ -10,7 +10,7 @@ CLOSING_WRAPPER = (sys.executable, "-c", "import subprocess, sys; sys.exit(subpr
 CONTAINER = ("unshare", "--map-root-user", "--pid", "--fork", "--mount-proc")
 SLUICE_RUN = (SLUICE, "run", "--no-mpi")
 # Two of them that start together may trip over each other's folders, unless each has its own.
-MPIRUN = ("sh", "-c", 'TMPDIR=$(mktemp -d -p .) exec "$@"', "sh", "mpirun.openmpi",
+MPIRUN = ("sh", "-c", 'TMPDIR=$(mktemp -d -p "$PWD") exec "$@"', "sh", "mpirun.openmpi",
           "--allow-run-as-root", "--oversubscribe", "--bind-to", "none",
           "--mca", "oob_tcp_if_include", "lo")
 # MPICH's mpiexec passes the end of its input on, and dies of SIGPIPE if the ranks have ended by then.
