@@ -49,6 +49,9 @@ clang-tidy 2,000. Only the first runs alone. The others take what the release te
 At a load of 110, `launch.slurm_allocation` failed once because `srun` said "step creation temporarily disabled, retrying" between two steps, and the test demands an empty
 standard error. The job was right. We take it that Slurm's controller had not yet heard of the first step's end. The test is unchanged.
 
+`sluice run` now drops that line, and the "Step created" that follows it. We first held them back until a start had taken 15 s, so that a long wait would still be explained. But Slurm 22.05's `srun` said nothing in
+60 s of waiting, and printed both lines when a wait of 1 s was over. So the front tells of a long wait itself. Two tests in `launch.slurm_allocation` hold the nodes with another step, and both failed before.
+
 ## The new schedule in practice
 
 At a8a9447f, beside the last check and at a load of 80 to 250, the tests that share the machine took 9 minutes in release, with both other builds beside them. All of ASan's took 10, and TSan's 4.3. The release tests

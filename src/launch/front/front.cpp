@@ -107,11 +107,11 @@ void Front::tell_of_slow_start() {
   for (KeeperId keeper = 0; keeper < options_.keepers(); ++keeper) {
     if (whereabouts_[keeper].boot_id.empty()) awaited.push_back(keeper);
   }
-  // While a step waits for its nodes, srun says so itself.
+  if (awaited.empty()) return;
   const bool is_queued =
       options_.starter == StarterKind::kSrun && std::ssize(awaited) == options_.keepers();
-  if (!awaited.empty() && !is_queued)
-    say(start_notice_.line("the start waits for " + name_machines(awaited)));
+  say(start_notice_.line(is_queued ? "the start waits for Slurm; another step may hold the nodes"
+                                   : "the start waits for " + name_machines(awaited)));
 }
 
 void Front::on_word(KeeperId keeper, Word word, const Message& body) {

@@ -93,9 +93,13 @@ std::unique_ptr<Starter> start_by_srun(const RunOptions& options, const Invitati
   return std::make_unique<SrunStarter>(options.keepers(), invitation, messages);
 }
 
-// An older srun says this even of our --cpu-bind=none.
+// An older srun says the first even of our --cpu-bind=none. It says the others even of the moment
+// that Slurm needs to hear of the last step's end, and the front tells of a long wait itself.
 bool is_noise_of_srun(std::string_view line) {
-  return line == "srun: cluster configuration lacks support for cpu binding\n";
+  return line == "srun: cluster configuration lacks support for cpu binding\n" ||
+         line.ends_with(
+             " step creation temporarily disabled, retrying (Requested nodes are busy)\n") ||
+         line.starts_with("srun: Step created for ");
 }
 
 std::optional<Invitation> invitation_from_srun() {

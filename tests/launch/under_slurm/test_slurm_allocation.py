@@ -311,6 +311,20 @@ class Allocation(slurm.SlurmTest):
             for ranks in 1, 3:
                 self.assert_succeeds(self.in_salloc(3, "env", variable, SLUICE, "run", "-n", ranks, "true"))
 
+    def start_behind_a_step(self, script):
+        return self.in_salloc(2, "sh", "-c", 'srun --quiet --whole sh -c "touch busy; $0" & '
+                              "until [ -e busy ]; do sleep 0.05; done; "
+                              f"{SLUICE} run -n 2 true && wait $!", script)
+
+    def test_a_short_wait_for_the_last_step_is_not_worth_a_line(self):
+        self.assert_succeeds(self.start_behind_a_step("sleep 1"))
+
+    def test_a_long_wait_for_the_last_step_is_explained(self):
+        run = self.start_behind_a_step("until [ -e stop ]; do sleep 0.05; done")
+        wait_until(lambda: "the start waits for Slurm" in run.err, "the notice")
+        (self.directory / "stop").touch()
+        self.assertEqual(run.code, 0, run.err)
+
     def test_the_report_counts_the_machines_even_if_srun_starts_none(self):
         env = self.with_one_step_only()
         (self.directory / "srun").write_text("#!/bin/sh\nexit 1\n")
