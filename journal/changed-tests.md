@@ -577,3 +577,5 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LT3 | `ranks_that_are_stopped_in_a_lane_hold_up_no_other` failed at 13b486bd, with all steps in time but 1 lane closed, where it demands over 10 as proof that it has met its case. Two runs to look into it passed. As in LT1, no stopped rank sent on the pair's lane any more, since two machines now have [a lane for each rank](small-exchanges.md). The job now has six more machines of one idle rank, which brings back four lanes, and `mpiexec` starts it for the uneven layout. Two runs closed 132 and 156. Limits, pauses, seed and checks are the same. The old layout stays as a second test, without that proof | **As strict.** The layout was changed after a failure, but the old one no longer met its case, and its proof said so. The same eight ranks are stopped for the same times, and over 10 lanes must still close. The old layout keeps all its other checks. It passed when we ran it, beside the CI. Hosts with 10 to 15 cores run only the second test. |
 | RV4 | A simulated rank now polls a lane's socket by its level, and looks up to 48 times in a spin, since [real ones do](small-exchanges.md). The simulator's heap of events and its filling of payloads became cheaper. No check has changed | The review added this row. **As strict.** The model follows the product, and the agent still gets each arrival only once. The heap keeps its order, and the payloads their bytes. But a spin draws more numbers, so a kept seed with lanes may take another course. The simulator has no peeking, no halos that are left in sockets, and no chain of wake-ups, so only real processes test those. |
 | FE1 | The planted bug `overflowed_machine_excused` follows a variable's new name, since [a freeze no longer excuses a cut](bugs/freeze-excuses-a-cut.md). It drops the same condition, and must draw the same complaint | |
+| LK1 | `launch.nested` failed under ASan when [the leak checker crashed](bugs/leak-checker-crashes-at-exit.md). Every sanitized program now has `intercept_tls_get_addr=0`, and leak checking stays on. Open MPI's `mpirun` gets the same `TMPDIR` by its absolute name. No assertion has changed | |
+| LK2 | `test_a_stopped_agent_ends_though_the_launcher_has_killed_its_ranks` has lost its mark of an open bug, [which is fixed](bugs/stopped-agent-outlives-its-ranks.md). Its body is the same | |

@@ -9,9 +9,21 @@ One stopped agent alone held up no launcher. But with three ranks on each machin
 **Cause.** Only its own ranks kill a stopped agent, once they have given it up. If the launcher kills them sooner, nobody does. Since that fix they give it up 0.75 s after the other machines' ranks have their error, and `mpirun` can be quicker than that.
 The Slurm of the tests tracks processes by their group; one that uses cgroups was not tried.
 
-**Still open.** The job fails, and its line is printed. At a8a9447f, under ASan and at a load of about 140, `test_the_cause_is_told_though_the_deputy_is_lost_too` failed once with one of its two stopped agents left behind.
-We take that for this bug: two machines' ranks give up a tick apart, and `mpiexec` kills the later one. That test is unchanged.
+At a8a9447f, under ASan and at a load of about 140, it also failed `test_the_cause_is_told_though_the_deputy_is_lost_too`. There two machines' ranks give up a tick apart, and we take it that `mpiexec` killed the later one.
 
-A rank could kill its agent when those 0.75 s begin. We did not build that, because the death would disturb three things: the wording of the cause, the sign of life that a runnable agent gives, and the call to the deputy.
+**Fix.** A machine's ranks alone hold the writing end of a pipe, and the agent has the kernel send it SIGCONT when that closes (`launch/hosted/rank_lines.h`). So an agent without ranks runs, finds its job failed, and ends as any late agent does.
+It now looks at its own pause before it judges a rank's end, as it did before a record or a lost link. Otherwise it could blame the ranks that the launcher has killed.
 
-**Test.** `test_a_stopped_agent_ends_though_the_launcher_has_killed_its_ranks` in `tests/launch/under_slurm/test_slurm_lost_agent.py` is expected to fail.
+**Other options,** none of which was run:
+
+- SIGKILL in place of SIGCONT would also end a running agent, which must outlive its ranks to tell of their death.
+- A timer in the agent, or a signal from each rank's own socket, would wake the agents of a job that is suspended on purpose.
+- A rank could kill its agent when those 0.75 s begin. That only narrows the race, and the death would disturb the wording of the cause, the sign of life that a runnable agent gives, and the call to the deputy.
+
+**Cost.** One more descriptor in each rank and agent under another launcher.
+
+**What stays.** A launcher that kills nobody, such as `srun` without `--kill-on-bad-exit`, waits for a rank that is stopped together with its agent. So did MPICH's `mpiexec` in each of our runs. The line is printed.
+Nothing continues an agent that is stopped after its last rank has gone.
+
+**Test.** `test_a_stopped_agent_ends_though_its_rank_is_killed_before_giving_it_up` in `tests/launch/hosted.py` forces that race, and demands one line. `test_a_stopped_agent_ends_though_the_launcher_has_killed_its_ranks`
+in `tests/launch/under_slurm/test_slurm_lost_agent.py` now passes in 10 s. Both fail without the fix.

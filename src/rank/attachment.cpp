@@ -110,7 +110,8 @@ void Attachment::pass_on_wakeup() const {
 std::vector<int> Attachment::descriptors() const {
   if (!has_agent()) return {};
   std::vector<int> descriptors{agent_bell_.get()};
-  if (agent_line_) descriptors.push_back(agent_line_->descriptor());
+  if (agent_line_)
+    descriptors.insert(descriptors.end(), {agent_line_->descriptor(), agent_line_->tether()});
   return descriptors;
 }
 

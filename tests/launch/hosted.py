@@ -260,6 +260,16 @@ class Silence(Hosted):
                 self.assert_fatal(run, "the agent of machine 0 " + how)
                 wait_until(lambda: not self.processes(), "the job to end")
 
+    def test_a_stopped_agent_ends_though_its_rank_is_killed_before_giving_it_up(self):
+        run = self.job("abc", "until", "never")
+        rank = run.wait_ready(3)[2][0]
+        agents = self.agents()
+        processes.send_signal([agents[0], agents[2], rank], signal.SIGSTOP)
+        wait_until(lambda: FATAL in run.err, "the verdict")
+        processes.send_signal([rank], signal.SIGKILL)  # as the launcher may
+        wait_until(lambda: not self.processes(), "the job to end")
+        self.assert_fatal(run, "the agent of machine 0 has been silent")
+
     def test_short_pause_of_an_agent_is_only_delay(self):
         run = self.job("abab", "until", "stop")
         run.wait_ready(4)

@@ -69,9 +69,12 @@ void RankLines::share_their_cores() const {
   all.confine_calling_thread();
 }
 
-void RankLines::welcome(std::span<const int> descriptors, os::EventLoop& loop,
+void RankLines::welcome(std::vector<int> descriptors, os::EventLoop& loop,
                         const std::function<void(RankId, bool has_died)>& on_left) {
   const pid_t self = getpid();
+  signal_at_hang_up(tether_.reader, self, SIGCONT);
+  const os::FileDescriptor ranks_end = std::move(tether_.writer);
+  descriptors.push_back(ranks_end.get());
   for (const auto& [rank, line] : lines_) {
     const int socket = line.socket.get();
     // If this fails the rank is dead, as the loop will find.

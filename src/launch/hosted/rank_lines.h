@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "launch/process/pipe.h"
 #include "os/event_loop.h"
 #include "protocol/common/job_shape.h"
 
@@ -13,6 +14,9 @@ namespace sluice::launch {
 // These ranks cannot inherit the shared memory from the agent, and it cannot wait for their exits.
 // So each calls a local socket, on which it is handed the descriptors, and whose closing shows that
 // the rank has gone.
+//
+// A launcher can kill the ranks but not their agent, which would stay for ever if it were stopped.
+// So they alone hold one end of a pipe, the tether. When it closes the kernel sends us SIGCONT.
 //
 // The agent's main thread publishes socket_name() through the launcher, and then calls gather(),
 // which blocks. Once the agent exists it calls welcome(), and say_farewell() when the job is over.
@@ -28,7 +32,7 @@ class RankLines {
   // A launcher may have bound each rank to a core, and we inherited the first one's.
   void share_their_cores() const;
   // Lets the ranks go on. The handler runs once for each, when it has finalized or died.
-  void welcome(std::span<const int> descriptors, os::EventLoop& loop,
+  void welcome(std::vector<int> descriptors, os::EventLoop& loop,
                const std::function<void(RankId, bool has_died)>& on_left);
 
   bool all_have_left() const { return left_ == count_; }
@@ -51,6 +55,7 @@ class RankLines {
   const std::int32_t count_;
   const std::string name_;
   os::FileDescriptor listener_;
+  Pipe tether_;
   std::map<RankId, Line> lines_;
   std::int32_t left_ = 0;
 };

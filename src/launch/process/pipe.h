@@ -18,4 +18,12 @@ struct Pipe {
   os::FileDescriptor writer;
 };
 
+// For a pipe that is never written to. The kernel sends the signal when its last writer has gone. A
+// group is given as -id.
+inline void signal_at_hang_up(const os::FileDescriptor& reader, pid_t owner, int signal) {
+  fcntl(reader.get(), F_SETOWN, owner);
+  fcntl(reader.get(), F_SETSIG, signal);
+  fcntl(reader.get(), F_SETFL, O_NONBLOCK | O_ASYNC);
+}
+
 }  // namespace sluice::launch

@@ -149,11 +149,8 @@ os::FileDescriptor RankSessions::make_tether() const {
       os::checked(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "opening a pipe"));
 }
 
-// The pipe's only event is that its last writer has gone.
 void RankSessions::tie(const os::FileDescriptor& tether, pid_t owner) {
-  fcntl(tether.get(), F_SETOWN, owner);
-  fcntl(tether.get(), F_SETSIG, SIGKILL);
-  fcntl(tether.get(), F_SETFL, O_NONBLOCK | O_ASYNC);
+  signal_at_hang_up(tether, owner, SIGKILL);
 }
 
 void RankSessions::dismiss_sweeper() const {

@@ -259,6 +259,7 @@ void Machine::on_rank_joined(RankId rank) { parts_->lifecycle.roster().on_joined
 void Machine::on_rank_finalizing(RankId rank) { parts_->lifecycle.roster().on_finalizing(rank); }
 void Machine::on_rank_exited(RankId rank, std::int32_t exit_code, std::string_view how, Time now,
                              bool was_killed) {
+  parts_->lifecycle.watch_self(now);
   parts_->lifecycle.on_rank_exited(rank, exit_code, how, now, was_killed);
 }
 void Machine::fail(std::string_view what, std::int32_t exit_code, Time now, Blame blame) {

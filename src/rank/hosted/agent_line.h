@@ -11,9 +11,12 @@ class AgentLine {
  public:
   enum class State : std::uint8_t { kOpen, kFinished, kBroken };
 
-  AgentLine(os::FileDescriptor socket, pid_t agent) : socket_(std::move(socket)), agent_(agent) {}
+  AgentLine(os::FileDescriptor socket, os::FileDescriptor tether, pid_t agent)
+      : socket_(std::move(socket)), tether_(std::move(tether)), agent_(agent) {}
 
   int descriptor() const { return socket_.get_if_intact(); }
+  // It only has to stay open for as long as the line does; see launch/hosted/rank_lines.h.
+  int tether() const { return tether_.get(); }
   State state() const;
   // Nobody else would end an agent that has stopped.
   void kill_agent() const;
@@ -22,6 +25,7 @@ class AgentLine {
 
  private:
   os::KeptDescriptor socket_;
+  os::KeptDescriptor tether_;
   pid_t agent_;
 };
 

@@ -129,7 +129,7 @@ Admission meet_agent(pmi::Client& launcher) {
     given = os::receive_descriptors(socket.get());
   }
   pid_t agent = 0;
-  if (given.size() != 2 ||
+  if (given.size() != 3 ||
       TEMP_FAILURE_RETRY(recv(socket.get(), &agent, sizeof agent, 0)) != sizeof agent) {
     throw AgentLost(fmt::format("rank {} lost its agent during start-up", launcher.rank()));
   }
@@ -142,7 +142,7 @@ Admission meet_agent(pmi::Client& launcher) {
   return {.id = id,
           .segment = std::move(given[0]),
           .agent_bell = std::move(given[1]),
-          .agent_line = AgentLine(std::move(socket), agent),
+          .agent_line = AgentLine(std::move(socket), std::move(given[2]), agent),
           .world_order = std::move(placement.ids),
           .launcher = launchers_process};
 }

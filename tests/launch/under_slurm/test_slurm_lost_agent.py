@@ -6,7 +6,6 @@ import time
 import hosted
 import processes
 import slurm
-from open_bug import open_bug
 
 
 class Slurm(hosted.Hosted, slurm.SlurmTest):
@@ -40,7 +39,6 @@ class Slurm(hosted.Hosted, slurm.SlurmTest):
                 self.assert_fatal(run, f"machine {victim} (")
                 processes.wait_until(lambda: not self.processes(), 60, "the job to end")
 
-    @open_bug("stopped-agent-outlives-its-ranks", "in vain for the job to end")
     def test_a_stopped_agent_ends_though_the_launcher_has_killed_its_ranks(self):
         run = self.job("abc", "until", "never", options=["--kill-on-bad-exit"])
         ranks, agents = run.wait_ready(3), self.agents()
