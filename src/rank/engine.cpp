@@ -188,6 +188,14 @@ bool Engine::test(FunctionRef<bool()> done) try {
   on_out_of_memory();
 }
 
+// Polls must still yield a shared core, hurry peers, and show that the program has not gone away.
+Runtime::Moment Engine::moment_of_rest() {
+  const bool can_rest = is_at_rest() && attachment_.facts().cores == shm::CoreSupply::kForAll &&
+                        !tasks_.has_unfinished() && !port_.rendezvous().is_busy() && !rdma_ &&
+                        mutex_.threads_in_calls() == 1;
+  return can_rest ? moment_.load() : Runtime::kNoMoment;
+}
+
 void Engine::yield_after_poll() {
   const shm::CoreSupply cores = attachment_.facts().cores;
   if (cores == shm::CoreSupply::kForAll) return;
@@ -288,6 +296,7 @@ void Engine::publish_pace() {
 }
 
 [[gnu::noinline]] bool Engine::make_progress(FunctionRef<bool()> has_enough) {
+  begin_moment();
   bool progressed = false;
   if (board_.needs_attention.load() && board_.needs_attention.exchange(false)) {
     const std::uint32_t recoveries = attachment_.segment().recoveries_of(attachment_.index());
@@ -472,6 +481,7 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
 
 void Engine::publish_status() {
   status_is_due_.store(false);
+  begin_moment();  // so that a program that only polls makes a call before the next status
   RankCounters counters = endpoint_.counters();
   counters.lane_packets = port_.remote().lanes().packets_delivered();
   board_.counters.store(counters);

@@ -70,7 +70,14 @@ class Engine {
   void start(Task& task);
   bool has_packet() const { return inbox_.has_packet(); }
 
-  // See Runtime::Call for these three.
+  // Without the mutex.
+  Runtime::Moment moment_without_news() const {
+    if (has_packet() || board_.needs_attention.load() || has_failed()) return Runtime::kNoMoment;
+    return moment_.load();
+  }
+
+  // See Runtime::Call for these four.
+  Runtime::Moment moment_of_rest();
   bool wait(FunctionRef<bool()> done, FunctionRef<int()> receives_missing);
   bool test(FunctionRef<bool()> done);
   void catch_up(FunctionRef<bool()> has_enough);
@@ -78,6 +85,7 @@ class Engine {
   // and handles whatever cannot wait for the next call.
   void enter_call() {
     mutex_.enter();
+    begin_moment();
     board_.is_in_call.store(true, std::memory_order_relaxed);
     if (absences_.is_away()) [[unlikely]]
       absences_.on_return(os::now());
@@ -119,6 +127,7 @@ class Engine {
 
  private:
   [[gnu::cold]] bool learn_of_failure() const;
+  void begin_moment() { moment_.store(moment_.load() + 1, std::memory_order_relaxed); }
   void leave_busy_call();
   void release_mutex();
   bool is_at_rest() const;
@@ -152,6 +161,7 @@ class Engine {
   shm::RankBoard& board_;
   shm::PacketRing& inbox_;
   os::CallLock mutex_{};
+  std::atomic<Runtime::Moment> moment_ = Runtime::kNoMoment;  // written under the mutex
   std::uint32_t recoveries_seen_ = 0;
   std::uint32_t urgent_packets_seen_ = 0;
   os::Mapping pool_;

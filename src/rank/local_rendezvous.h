@@ -39,6 +39,7 @@ class LocalRendezvous {
   // When hurry() is next due. Without it, a peer that computes looks at its watchdog's next tick.
   Time deadline() const;
   bool has_unhurried() const { return !unhurried_.empty(); }
+  bool is_busy() const { return has_unhurried() || announced_bytes_ > 0; }
   // Wakes the peers that are due by then, and have not read their packets.
   void hurry(Time due_by);
 

@@ -69,6 +69,7 @@ bool Runtime::ranks_spin() const {
   return parts_->attachment.facts().cores != shm::CoreSupply::kShort;
 }
 bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
+Runtime::Moment Runtime::moment_without_news() const { return parts_->engine.moment_without_news(); }
 
 std::string Runtime::failure() const { return parts_->attachment.segment().failure_cause(); }
 
@@ -138,6 +139,7 @@ bool Runtime::Call::wait(FunctionRef<bool()> done, FunctionRef<int()> receives_m
 }
 bool Runtime::Call::test(FunctionRef<bool()> done) { return engine_.test(done); }
 bool Runtime::Call::has_packet() const { return engine_.has_packet(); }
+Runtime::Moment Runtime::Call::moment_of_rest() const { return engine_.moment_of_rest(); }
 void Runtime::Call::catch_up(FunctionRef<bool()> has_enough) { engine_.catch_up(has_enough); }
 void Runtime::Call::allow_batch() { engine_.allow_batch(); }
 

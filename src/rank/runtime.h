@@ -43,6 +43,13 @@ class Runtime {
   bool has_failed() const;
   std::string failure() const;
 
+  // A count that rises by one with each Call, and further with anything else that may change the
+  // answer to a poll.
+  using Moment = std::uint64_t;
+  static constexpr Moment kNoMoment = 0;
+  // None if something has come for this rank, or the job has failed.
+  Moment moment_without_news() const;
+
   // Above MPI_THREAD_SINGLE: the rank then loads no library later.
   void expect_other_threads();
   // MPI_THREAD_MULTIPLE: the rank is then not blocked while any of its threads is outside a wait.
@@ -85,6 +92,8 @@ class Runtime {
     // Makes progress without waiting, and returns done(); false too if the job has failed.
     [[nodiscard]] bool test(FunctionRef<bool()> done);
     bool has_packet() const;
+    // None unless further polls would have nothing to do until there is news.
+    Moment moment_of_rest() const;
     // Handles the packets that have arrived, until has_enough(). It keeps the lock throughout.
     void catch_up(FunctionRef<bool()> has_enough);
 

@@ -61,6 +61,7 @@ class Call {
     return false;
   }
   bool has_packet() const { return call_.has_packet(); }
+  Runtime::Moment moment_of_rest() const { return call_.moment_of_rest(); }
   void catch_up(FunctionRef<bool()> has_enough) {
     call_.catch_up(has_enough);
     check_job();

@@ -6,6 +6,7 @@
 #include "mpi/entry.h"
 #include "mpi/objects/error/error_codes.h"
 #include "mpi/objects/request/request.h"
+#include "mpi/point_to_point/vain_polls.h"
 #include "os/clock.h"
 
 namespace sluice::mpi {
@@ -321,7 +322,10 @@ int complete_without_lock(const char* function, std::span<MPI_Request> handles, 
     if (!is_plain) return;
     blame.comm = request->communicator->handle();
     *flag = 0;
-    if (!call.until(wait_mode, [&] { return Request::from(call, *handle).done(); })) return;
+    if (!call.until(wait_mode, [&] { return Request::from(call, *handle).done(); })) {
+      if (request->is_send_or_receive()) VainPolls::note(call, {*handle});
+      return;
+    }
     *flag = 1;
     report_and_retire(call, *request, *handle, blame, [&] { request->report(status); });
   });
@@ -332,8 +336,13 @@ int complete_without_lock(const char* function, std::span<MPI_Request> handles, 
 // Programs poll requests that they have completed long ago.
 inline int complete_one(const char* function, WaitMode wait_mode, MPI_Request* handle, int* flag,
                         MPI_Status* status) {
-  if (!handle || !needs_no_lock(*handle))
-    return complete_plain(function, wait_mode, handle, flag, status);
+  if (!handle || !needs_no_lock(*handle)) {
+    const bool is_vain = wait_mode == WaitMode::kTest && handle && flag && is_running() &&
+                         VainPolls::would_be_vain({*handle});
+    if (!is_vain) return complete_plain(function, wait_mode, handle, flag, status);
+    *flag = 0;
+    return MPI_SUCCESS;
+  }
   if (*handle != MPI_REQUEST_NULL || !flag || !is_running() || runtime().has_failed()) {
     return complete_without_lock(function, {handle, 1}, flag, status, false);
   }

@@ -1,6 +1,7 @@
 // Looking at a message before receiving it.
 #include "mpi/entry.h"
 #include "mpi/objects/request/request.h"
+#include "mpi/point_to_point/vain_polls.h"
 
 namespace sluice::mpi {
 namespace {
@@ -20,9 +21,11 @@ void describe(const Communicator& comm, const Envelope& envelope, MPI_Status* st
 int probe(const char* function, WaitMode wait_mode, int source, int tag, MPI_Comm comm, int* flag,
           MPI_Status* status) {
   return enter(function, comm, [&](const char* name) {
-    const Ref<Communicator> communicator = Communicator::from(comm);
-    const Pattern pattern = pattern_of(*communicator, source, tag);
+    Communicator& communicator = Communicator::from(comm);
+    const Pattern pattern = pattern_of(communicator, source, tag);
     required(flag, "flag") = 0;
+    if (wait_mode == WaitMode::kTest && VainPolls::would_be_vain({.pattern = pattern})) return;
+    const Ref<Communicator> kept = communicator;
     Call call(name);
     std::optional<Envelope> envelope;
     if (source == MPI_PROC_NULL) envelope = kFromNobody;
@@ -30,7 +33,8 @@ int probe(const char* function, WaitMode wait_mode, int source, int tag, MPI_Com
       if (!envelope) envelope = call.endpoint().probe(pattern, wait_mode);
       return envelope.has_value();
     });
-    if (*flag) describe(*communicator, *envelope, status);
+    if (!*flag) return VainPolls::note(call, {.pattern = pattern});
+    describe(communicator, *envelope, status);
   });
 }
 
@@ -41,6 +45,7 @@ int claim(const char* function, WaitMode wait_mode, int source, int tag, MPI_Com
     const Pattern pattern = pattern_of(*communicator, source, tag);
     required(flag, "flag") = 0;
     required(handle, "message") = MPI_MESSAGE_NULL;
+    if (wait_mode == WaitMode::kTest && VainPolls::would_be_vain({.pattern = pattern})) return;
     Call call(name);
     if (source == MPI_PROC_NULL) {
       *flag = 1;
@@ -55,7 +60,7 @@ int claim(const char* function, WaitMode wait_mode, int source, int tag, MPI_Com
       if (!claimed) claimed = call.endpoint().claim(pattern, wait_mode);
       return claimed.has_value();
     });
-    if (!*flag) return;
+    if (!*flag) return VainPolls::note(call, {.pattern = pattern});
     message->claimed = *claimed;
     *handle = message->give_to_program();
     describe(*communicator, claimed->envelope, status);
