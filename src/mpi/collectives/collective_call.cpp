@@ -158,13 +158,16 @@ class PendingCollective final : public RequestTask {
 class PersistentCollective final : public RequestTask {
  public:
   PersistentCollective(Communicator& communicator, std::unique_ptr<Collective> what)
-      : communicator_(communicator), what_(std::move(what)), modes_(*what_) {
-    // The ranks of an intercommunicator do not all know how much data there is.
-    is_queued_ = communicator.is_inter() || what_->needs_much_scratch(communicator.size());
-  }
+      : communicator_(communicator), what_(std::move(what)), modes_(*what_) {}
 
   // For when the call that makes it can no longer be refused.
-  void take_tag(Call& call) { next_ = team_of(call, *communicator_).reserve_series(); }
+  void take_tag(Call& call) {
+    collective::Team& team = team_of(call, *communicator_);
+    // The ranks of an intercommunicator do not all know how much data there is.
+    is_queued_ = communicator_->is_inter() || (team.series_reserved() >= ScratchQueue::kExempt &&
+                 what_->needs_much_scratch(team.size()));
+    next_ = team.reserve_series();
+  }
 
   void prepare_next_run(Call& call) override {
     modes_ = StartersModes(*what_);
@@ -217,7 +220,7 @@ class PersistentCollective final : public RequestTask {
   std::unique_ptr<Collective> what_;
   StartersModes modes_;
   collective::Serial next_;
-  bool is_queued_;
+  bool is_queued_ = false;
   Stage stage_ = Stage::kIdle;
   ScratchQueue::Ticket ticket_ = 0;
   // It lasts, as the arguments do. A later run might take the messages that this one left over.

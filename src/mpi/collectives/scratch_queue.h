@@ -14,6 +14,9 @@ namespace sluice::mpi {
 class ScratchQueue {
  public:
   using Ticket = std::uint64_t;
+  // A ticket costs as much as an allreduce of 100 kB, and most programs make only a few persistent
+  // collectives. So the first that a communicator makes need none.
+  static constexpr std::uint32_t kExempt = 4;
 
   // Gives every rank the same ticket, or else a mismatch: a barrier tells all ranks of that.
   static collective::Step draw(collective::Operation& op, ScratchQueue& queue, Ticket& ticket) {

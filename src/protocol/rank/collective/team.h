@@ -82,6 +82,7 @@ class Team {
     SLUICE_CHECK(has_series_left());
     return {static_cast<Tag>(kTagsOfEachKind + series_++), 0, history_};
   }
+  std::uint32_t series_reserved() const { return series_; }
   bool has_series_left() const { return series_ < kTagsOfEachKind; }
   // Passes over numbers that the other members have used without this one.
   void skip(std::uint32_t operations, std::uint32_t series) {
