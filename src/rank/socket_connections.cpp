@@ -121,7 +121,8 @@ void SocketConnections::arrange_watch() {
   if (!is_lively_) return;
   if (job_is_stopped()) return watcher_->switch_on();  // the drain waits for acknowledgements
   // The program is back, and will soon poll. But calls that never do must not keep the watcher off.
-  if (watcher_->is_on() && std::exchange(has_polled_, false))
+  const bool was_awaited = std::exchange(has_left_awaited_, is_awaited());
+  if (watcher_->is_on() ? std::exchange(has_polled_, false) : was_awaited && !is_awaited())
     put_off_watcher(kAbsenceOtherwise, now);
   if (is_awaited() && watcher_is_off_until_ > now + kAbsenceWhenAwaited)
     put_off_watcher(kAbsenceWhenAwaited, now);
@@ -144,7 +145,7 @@ void SocketConnections::take_events() {
   has_polled_ = true;
   is_lively_ = now - last_event_ < kLivelyFor;
   // Otherwise each call would set the timer twice, since arrange_watch() would shorten it again.
-  const Duration absence = outlook_.senders_wait ? kAbsenceWhenAwaited : kAbsenceOtherwise;
+  const Duration absence = has_left_awaited_ || outlook_.senders_wait ? kAbsenceWhenAwaited : kAbsenceOtherwise;
   is_lively_ ? put_off_watcher(absence, now) : watcher_->switch_on();
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     is_stirred_ = true;
