@@ -7,9 +7,9 @@ namespace {
 constexpr Duration kPatience = std::chrono::microseconds(50);
 constexpr std::size_t kWorthASystemCall = 16 * kKiB;
 // More than this at a time leaves the caches, and the extra copy then costs more than it saves.
-const std::size_t kMostFromABusySender = (getenv("MOST") ? atoi(getenv("MOST")) : 2) * kMiB;
+constexpr std::size_t kMostFromABusySender = 2 * kMiB;
 // Between far cores both copies go through memory, which a machine full of halos soon saturates.
-const std::size_t kMostInFarHalos = (getenv("FAR") ? atoi(getenv("FAR")) : 1) * kMiB;
+constexpr std::size_t kMostInFarHalos = kMiB;
 constexpr Duration kPatiencePerByte = std::chrono::nanoseconds(1);  // in an exchange
 constexpr Duration kMostExtraPatience = std::chrono::milliseconds(2);
 

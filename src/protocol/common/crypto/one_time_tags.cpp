@@ -216,8 +216,6 @@ bool can_make_tags() {
 }
 
 FrameTag poly1305(const Key& key, ConstBytes message) {
-  static const bool kHasNoTags = getenv("NOTAGS");  // a trial, which drops a guarantee
-  if (kHasNoTags) return {};
   // libsodium starts sooner and OpenSSL runs three times as fast.
   constexpr std::size_t kLongMessageBytes = 384;
   if (message.size() >= kLongMessageBytes && tags_many_short_messages.load()) {
@@ -232,8 +230,6 @@ FrameTag poly1305(const Key& key, ConstBytes message) {
 }
 
 FrameTag gmac(const Key& key, ConstBytes message, Nonce nonce) {
-  static const bool kHasNoTags = getenv("NOTAGS");  // a trial, which drops a guarantee
-  if (kHasNoTags) return {};
 #ifdef SLUICE_HAS_IPSEC_MB
   if (intel_is_faster(message)) {
     ExpandedKey expanded;
@@ -254,8 +250,6 @@ Gmac::Gmac(const Key& key) : key_(key) {
 }
 
 FrameTag Gmac::tag(ConstBytes message, Nonce nonce) const {
-  static const bool kHasNoTags = getenv("NOTAGS");  // a trial, which drops a guarantee
-  if (kHasNoTags) return {};
 #ifdef SLUICE_HAS_IPSEC_MB
   if (intel_is_faster(message)) {
     return intel_gmac(*static_cast<const ExpandedKey*>(expanded_.get()), message, nonce);

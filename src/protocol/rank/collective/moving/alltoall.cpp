@@ -116,11 +116,6 @@ Step alltoall(Operation& op, const Blocks& input, const Blocks& output) {
     co_return;
   }
   op.decline_to_meet();
-  static const bool kTrusts = getenv("TRUST");  // a trial, which drops a guarantee
-  if (kTrusts && !output.is_uniform()) {
-    co_await alltoall_direct(op, input, output, true);
-    co_return;
-  }
   if (can_go_as_parcels(op, input, output)) {
     co_await alltoall_as_parcels(op, input, output);
     co_return;
