@@ -69,7 +69,9 @@ bool Runtime::ranks_spin() const {
   return parts_->attachment.facts().cores != shm::CoreSupply::kShort;
 }
 bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
-Runtime::Moment Runtime::moment_without_news() const { return parts_->engine.moment_without_news(); }
+Runtime::Moment Runtime::moment_without_news() const {
+  return parts_->engine.moment_without_news();
+}
 
 std::string Runtime::failure() const { return parts_->attachment.segment().failure_cause(); }
 
