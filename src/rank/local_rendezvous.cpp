@@ -6,12 +6,16 @@ namespace {
 // Longer than a wake-up takes, and than the gaps between the calls of one exchange.
 constexpr Duration kPatience = std::chrono::microseconds(50);
 constexpr std::size_t kWorthASystemCall = 16 * kKiB;
-// More than this at a time leaves the caches, and the extra copy then costs more than it saves.
-constexpr std::size_t kMostFromABusySender = 2 * kMiB;
 // Between far cores both copies go through memory, which a machine full of halos soon saturates.
 constexpr std::size_t kMostInFarHalos = kMiB;
 constexpr Duration kPatiencePerByte = std::chrono::nanoseconds(1);  // in an exchange
 constexpr Duration kMostExtraPatience = std::chrono::milliseconds(2);
+
+// More than this at a time leaves the caches, and the extra copy then costs more than it saves.
+std::size_t most_from_a_busy_sender(const Attachment& attachment) {
+  constexpr int kFewRanks = 8;
+  return attachment.segment().rank_count() <= kFewRanks ? 4 * kMiB : 2 * kMiB;
+}
 
 }  // namespace
 
@@ -31,7 +35,8 @@ void LocalRendezvous::on_unhurried(std::int32_t index, const PacketHeader& heade
     const bool is_exchange = announced_bytes_ > header.amount && only_receiver_ == 0;
     const bool are_far_halos =
         is_exchange && !header.has(kCollectiveLane) && copier_.has_far_peer();
-    is_too_much_ |= announced_bytes_ > (are_far_halos ? kMostInFarHalos : kMostFromABusySender);
+    is_too_much_ |=
+        announced_bytes_ > (are_far_halos ? kMostInFarHalos : most_from_a_busy_sender(attachment_));
     // The peers have as much to pack as this rank had, and may have begun later.
     if (is_exchange)
       extra_patience_ = std::min<Duration>(announced_bytes_ * kPatiencePerByte, kMostExtraPatience);
@@ -85,7 +90,8 @@ void LocalRendezvous::show(bool is_at_hand, std::int32_t copies_for) const {
 
 bool LocalRendezvous::accepts_help_from(std::int32_t sender, std::size_t bytes) const {
   const shm::RankBoard& board = attachment_.segment().board(sender);
-  if (bytes <= kMostFromABusySender && board.is_at_hand.load(std::memory_order_relaxed))
+  if (bytes <= most_from_a_busy_sender(attachment_) &&
+      board.is_at_hand.load(std::memory_order_relaxed))
     return true;
   // Not in an exchange, where both cores have a copy to make already.
   return board.copies_for.load(std::memory_order_relaxed) == attachment_.index() + 1 &&
