@@ -145,7 +145,8 @@ void SocketConnections::take_events() {
   has_polled_ = true;
   is_lively_ = now - last_event_ < kLivelyFor;
   // Otherwise each call would set the timer twice, since arrange_watch() would shorten it again.
-  const Duration absence = has_left_awaited_ || outlook_.senders_wait ? kAbsenceWhenAwaited : kAbsenceOtherwise;
+  const Duration absence =
+      has_left_awaited_ || outlook_.senders_wait ? kAbsenceWhenAwaited : kAbsenceOtherwise;
   is_lively_ ? put_off_watcher(absence, now) : watcher_->switch_on();
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     is_stirred_ = true;

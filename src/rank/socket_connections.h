@@ -118,8 +118,8 @@ class SocketConnections final : public RankConnections {
   os::KeptDescriptor epoll_;  // edge-triggered, over the line, the timer and the sockets
   std::array<Socket, 2 * kMostConnectionsEachWay> sockets_;
   Time last_event_{};
-  bool is_lively_ = false;   // that was lately, so the program's calls poll
-  bool has_polled_ = false;  // since a call that did not poll last put the watcher off
+  bool is_lively_ = false;         // that was lately, so the program's calls poll
+  bool has_polled_ = false;        // since a call that did not poll last put the watcher off
   bool has_left_awaited_ = false;  // at the end of the last call
   Time watcher_is_off_until_{};
   std::unique_ptr<SocketWatcher> watcher_;

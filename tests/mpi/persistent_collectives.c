@@ -37,6 +37,7 @@ static void start_in_different_orders(int count) {
 }
 
 static void test_different_orders(void) {
+  start_in_different_orders(40000); /* only now do some need a ticket and some not */
   start_in_different_orders(1);
   start_in_different_orders(1500);
   start_in_different_orders(40000);

@@ -165,7 +165,7 @@ class PersistentCollective final : public RequestTask {
     collective::Team& team = team_of(call, *communicator_);
     // The ranks of an intercommunicator do not all know how much data there is.
     is_queued_ = communicator_->is_inter() || (team.series_reserved() >= ScratchQueue::kExempt &&
-                 what_->needs_much_scratch(team.size()));
+                                               what_->needs_much_scratch(team.size()));
     next_ = team.reserve_series();
   }
 

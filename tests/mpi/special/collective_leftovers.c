@@ -167,7 +167,7 @@ static void all_starts_refused(void) { CHECK(persistent_rounds(2) == 2); }
 
 /* A large collective draws a ticket before each run, in messages that bear its stamp too. Another
    one must still get its turn afterwards. */
-static void skipped_large_start(void) {
+static void skip_a_large_start(void) {
   enum { kCount = 100000 };
   static int in[kCount], out[kCount];
   MPI_Request requests[3] = {MPI_REQUEST_NULL};
@@ -183,6 +183,11 @@ static void skipped_large_start(void) {
     CHECK(MPI_Wait(&requests[2], MPI_STATUS_IGNORE) == MPI_SUCCESS);
   }
   for (int index = 1; index < 3; ++index) MPI_Request_free(&requests[index]);
+}
+
+/* The first four that are made need no ticket, so only the third pair draws any. */
+static void skipped_large_start(void) {
+  for (int pair = 0; pair < 3; ++pair) skip_a_large_start();
 }
 
 /* Four ranks on two machines. A call without a communicator leaves no trace in any. So rank 3's
