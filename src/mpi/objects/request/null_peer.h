@@ -3,7 +3,6 @@
 #pragma once
 
 #include <optional>
-#include <thread>
 
 #include "mpi/objects/request/transfer.h"
 
@@ -11,14 +10,13 @@ namespace sluice::mpi {
 
 class NullPeerHandle {
  public:
-  // Nothing if this one must be an ordinary request, as when the program holds too many.
+  // Nothing if the program holds too many, so that this one must be an ordinary request.
   static std::optional<MPI_Request> make(MPI_Comm comm, bool is_receive) {
-    if (!is_made_by_this_thread()) return std::nullopt;
     const std::uint32_t index = next_.load(std::memory_order_relaxed);
     next_.store((index + 1) % kWords, std::memory_order_relaxed);
-    if (words_[index].load(std::memory_order_relaxed) != 0) return std::nullopt;
     const std::uint64_t word = (is_receive ? kIsReceive : 0) | static_cast<std::uint32_t>(comm);
-    words_[index].store(word, std::memory_order_relaxed);
+    std::uint64_t unused = 0;
+    if (!words_[index].compare_exchange_strong(unused, word)) return std::nullopt;
     return kKind | index;
   }
   static bool is_one(MPI_Request handle) {
@@ -43,20 +41,12 @@ class NullPeerHandle {
   static constexpr std::uint32_t kKind = 1U << 31 | MPI_REQUEST_NULL;
   static constexpr std::uint64_t kIsReceive = std::uint64_t{1} << 32;
 
-  // Only the first thread to ask makes any, so that taking a word needs no locked instruction.
-  static bool is_made_by_this_thread() {
-    const std::thread::id self = std::this_thread::get_id();
-    std::thread::id nobody;
-    return maker_.load(std::memory_order_relaxed) == self ||
-           maker_.compare_exchange_strong(nobody, self);
-  }
   static std::uint64_t word_of(MPI_Request handle) {
     return words_[handle ^ kKind].load(std::memory_order_relaxed);
   }
 
   static inline constinit std::array<std::atomic<std::uint64_t>, kWords> words_{};
   static inline constinit std::atomic<std::uint32_t> next_ = 0;
-  static inline std::atomic<std::thread::id> maker_;
 };
 
 }  // namespace sluice::mpi

@@ -34,13 +34,12 @@ bool is_short(const Operation& op, const View& input) {
 bool is_short_for_a_root(const Operation& op, const View& input) {
   if (op.team().sites() == 1 || !are_all_sites_peers(op.team())) return is_short(op, input);
   const std::size_t limit = 8 * op.tuning().short_bytes;
-  return input.bytes() <= limit || (op.size() <= 16 && input.bytes() < (getenv("R") ? 8 : 2) * limit);
+  return input.bytes() <= limit || (op.size() <= 16 && input.bytes() < 2 * limit);
 }
 
 // Where halving is about as fast as the tree for a short vector, ranks with different lengths take
 // the same way, and so need not compare those first.
 bool halves_at_any_length(const Team& team, const Partition& shares) {
-  if (getenv("H")) return has_only_peers(team);
   return has_only_peers(team) || (shares.is_uniform() && team.sites() <= kMostPeers &&
                                   std::has_single_bit(static_cast<unsigned>(team.size())));
 }
