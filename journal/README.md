@@ -122,7 +122,9 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [latency](latency.md) | the cost of one message; epoll or io_uring |
 | [cheap-calls](cheap-calls.md) | the survey's cliffs: vector registers, waking the progress thread, the cost of a call, scans, datatypes and kernels |
 | [collectives-between-machines](collectives-between-machines.md) | fewer writes in the collectives of small teams: doubling, parcels and whole messages; the rows that stay slow |
-| [calls-in-a-node](calls-in-a-node.md) | the trips of cache lines and the stalls in a small message, synchronous sends, more cliffs, and where the survey stands |
+| [calls-in-a-node](calls-in-a-node.md) | the trips of cache lines and the stalls in a small message, synchronous sends, and more cliffs |
+| [vain-polls](vain-polls.md) | repeating an `MPI_Test` or `MPI_Iprobe` without the lock |
+| [survey-fourth-pass](survey-fourth-pass.md) | the last rows under half the peers' speed, the floors under them, and where the survey stands |
 | [bulletins](bulletins.md) | collectives within a machine in shared memory, with no messages; dropping the couriers; a reduce-scatter among few machines |
 | [copies-in-a-machine](copies-in-a-machine.md) | two copies after all, and when a peer is hurried |
 | [gpu-buffers](gpu-buffers.md) | CUDA's memory as one more layout, noticing the driver, and naming an unreadable buffer |
