@@ -199,25 +199,6 @@ Runtime::Moment Engine::moment_of_rest() {
 void Engine::yield_after_poll() {
   const shm::CoreSupply cores = attachment_.facts().cores;
   if (cores == shm::CoreSupply::kForAll) return;
-  static const int kAny = getenv("ANY") ? atoi(getenv("ANY")) : 0;
-  static const int kNap = getenv("NAP") ? atoi(getenv("NAP")) : 0;
-  if (kNap && cores == shm::CoreSupply::kForRanks &&
-      (kAny ? machine_.agent_runs_on.load() != 0
-            : !machine_.agent_asleep.load() &&
-                  machine_.agent_runs_on.load() == sched_getcpu() + 1)) {
-    if (kAny == 2) shm::show_core(board_.waits_on, sched_getcpu() + 1);
-    mutex_.unlock();
-    if (kNap == 1) {
-      sched_yield();
-    } else {
-      board_.packets_awaited.store(1);
-      const os::Doorbell::Ticket ticket = board_.program_bell.arm();
-      if (!inbox_.has_packet()) board_.program_bell.sleep(ticket, std::chrono::microseconds(kNap));
-    }
-    mutex_.lock();
-    shm::show_core(board_.waits_on, 0);
-    return;
-  }
   if (cores == shm::CoreSupply::kForRanks &&
       !poll_yields_.is_due(!machine_.agent_asleep.load(std::memory_order_relaxed), os::now)) {
     return;
