@@ -333,15 +333,20 @@ int complete_without_lock(const char* function, std::span<MPI_Request> handles, 
   return is_plain ? code : complete_any(function, wait_mode, 1, handle, &index, flag, status);
 }
 
+[[gnu::noinline]] int test_plain(const char* function, MPI_Request* handle, int* flag,
+                                 MPI_Status* status) {
+  const bool is_vain = handle && flag && is_running() && VainPolls::would_be_vain({*handle});
+  if (!is_vain) return complete_plain(function, WaitMode::kTest, handle, flag, status);
+  *flag = 0;
+  return MPI_SUCCESS;
+}
+
 // Programs poll requests that they have completed long ago.
 inline int complete_one(const char* function, WaitMode wait_mode, MPI_Request* handle, int* flag,
                         MPI_Status* status) {
   if (!handle || !needs_no_lock(*handle)) {
-    const bool is_vain = wait_mode == WaitMode::kTest && handle && flag && is_running() &&
-                         VainPolls::would_be_vain({*handle});
-    if (!is_vain) return complete_plain(function, wait_mode, handle, flag, status);
-    *flag = 0;
-    return MPI_SUCCESS;
+    return wait_mode == WaitMode::kTest ? test_plain(function, handle, flag, status)
+                                        : complete_plain(function, wait_mode, handle, flag, status);
   }
   if (*handle != MPI_REQUEST_NULL || !flag || !is_running() || runtime().has_failed()) {
     return complete_without_lock(function, {handle, 1}, flag, status, false);
