@@ -143,7 +143,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 |---|---|
 | [other-systems](other-systems.md) | newer compilers, RHEL 8, ARM, libfabric 2, and what it costs to run programs with an RPATH |
 | [simulator](simulator.md) | programs that must finish, and the bugs that they found |
-| [rare-seeds](rare-seeds.md) | four faults behind the seeds that failed once in a million; the one that is left; the cost of a seed |
+| [rare-seeds](rare-seeds.md) | the faults behind the seeds that failed once in a million; the cost of a seed |
 | [fault-harness](fault-harness.md) | faults on real processes, and what the soak measures |
 | [testing-rdma](testing-rdma.md) | the verbs provider without hardware; a crash in libfabric; a check for users |
 | [shared-memory-review](shared-memory-review.md) | races that the simulator cannot see |

@@ -128,6 +128,28 @@ On a sound network the main job is as fast as before: 1.01 times, over nine alte
 links. On the real machines its three pairs of runs gave 0.88, 0.85 and 1.11 times, where runs of one build differ by up to 60%. That
 shows neither a loss nor its absence.
 
+## Too many dials
+
+**The problem.** `congestion_without_datagrams` failed in CI, and its output was lost. It passed 50 of 50 runs on 16 cores, with 87 to 117 dials where it allows 128.
+But its 24 ranks get lanes only on a host with a core for each. With agents that were told of 32 cores, it failed 7 of 20 runs under ASan, all on that count.
+We had suspected `d58f395e`, which has no part in it. Lanes add about 30 dials, and `d2a8c66b` had made a small job open one after 4 messages and not 16.
+A log of every dial showed that links wasted as many.
+
+A congested link must ask every 5.5 s for a proof of life. So the floor for the 16 links is about 55 dials, and some 15 lanes are dialled as the burst begins, before any sign.
+
+| Rules, each added to those above | Dials without lanes | With lanes |
+|---|---|---|
+| none | 87 to 117, mean 99 (40 runs under ASan) | 116 to 147, mean 127 (20 under ASan) |
+| One handshake answers both ends, so both came to doubt at once, and both dialled. Now the higher machine waits 0.5 s more, and takes the hello for its answer. | 66 to 92, mean 77 (20) | 106 to 116 (4) |
+| No lane is dialled within 5 s of a sign of congestion. It would close after 60 ms anyway. | | 85 to 114, mean 94 (6) |
+| A starved link of the tree dialled every 1.3 s in order to time a fault, which made the outliers. But dials never time one under congestion, so it now waits as long as any link. | | 73 to 96, mean 83 (18) |
+| the same, under ASan | | **78 to 95, mean 87 (20)** |
+
+The limit is now six standard deviations away. The price is that a congested link without UDP asks up to 2.5 s later.
+
+**Another waste** showed in the simulator. Every prompt pong brought a dial forward, even if the last dial had left after that ping. With a round trip of 0.25 s
+that made 13 dials in 0.16 s. Now only a ping that has overtaken the dial does so.
+
 ## Size
 
 | | Before | After |

@@ -234,6 +234,7 @@ About 20 jobs at a time shared 8 cores, beside the CI. **No message was lost, al
 - **The other three seeds** also fail with the links of `ab0227f3`. In 53561731 a machine is cut off for 24 s from its first dial, and corruption follows. The others fail after 20 s, but that machine only after 35.7 s.
   In 54298818 congestion keeps the cause of a failure from one machine. The limits allow both, and the simulator's checker does not. Seed 53298101 is reported as a hang, but all ranks have finished, and under congestion
   the last agent exits with 0 some 2 s later. Those times come from copies of the simulator with longer limits.
+- All five [have since been fixed](rare-seeds.md#the-second-search).
 - **The job of seed 2000725 is void.** On the busy host the check ended a refusal of 8 s too late. By its record the refusal lasted 11.1 s, so the job was right to fail.
 - **With several faults, P6 has little slack.** The latest errors came after 29.6 s (seed 2004015, with corruption and a second cut of 9.5 s) and 29.0 s (a cut and five pauses).
 

@@ -27,13 +27,38 @@ A seed's faults are drawn in microseconds, and running it takes milliseconds. So
 | any faults | from 30000000 | 600,000 | 0 | three fixes |
 | any faults | three ranges from 42000000 | 150,000 | 0 | all four |
 
-## What still fails
+## What was left
 
 **Seed 149607863,** the one in 60 million of the first row, survives a cut of 11.5 s. UDP is blocked, and 2 ms before the cut a stall of 954 ms had split a frame on its way to the machine
 that must judge. That is a sign of congestion, and [without datagrams a fault cannot then be timed](link-fine-points.md). [The limits](../docs/limits.md#failure) allow this, and the checker does not.
 
 We changed neither. A link could disregard a lone sign, but [a like change](bugs/congestion-elsewhere-forgives-a-cut.md) once ended healthy jobs, which is worse. And to excuse the case in the checker would
-also excuse some of the 11,088 like it that do fail as they must.
+also excuse some of the 11,088 like it that do fail as they must. It was fixed in the second search.
+
+## The second search
+
+[The last check](promises-checked.md#the-last-check) failed 5 of 4.6 million seeds, and put three of them down to the limits or the checker. All five were faults of the runtime.
+No check was changed, and each rule has a unit test that fails without it. We found the causes by printing a link's clocks at each of its turns.
+
+| Seeds | Cause | Rule |
+|---|---|---|
+| 53935683: a healthy job fails after four cuts | In a start, a pong ended the link's haste just as it showed that a new connection was needed. The link waited 5 s for a dial that the cut had dropped, and missed the gap. | A dial that a ping has overtaken is repeated at once, in haste or not. |
+| 51382274: an error after 30.09 s | A short cut kept an idle path idle for 10.3 s after it was cut for good. A hello that told of old bytes had also kept a dead connection for 0.6 s. | A hello counts as an answer. And see below. |
+| 53561731: an error after 35.7 s | A frame from a machine that had left came after 19.6 s, and passed for proof of life. | No frame clears a suspect, on any link. |
+| 54298818 and 82577857: the cause is lost | The wait of 3 s for a failure's reason was fixed before the congestion had shown. In the second seed only a round trip of 0.25 s showed it. | The wait is 10.9 s if a sign comes meanwhile, or if answers take over 10 ms. |
+| 53298101: the last agent exits 2 s late | It left time for a slow handshake that had already ended. | A machine that is leaving, and has neither a connection nor a dial, dials at the usual pace. |
+| 149607863: a cut of 11.5 s is survived | See above. | Signs that last under a second do not keep dials from timing a fault, if answers were prompt both before and after it. |
+
+**The idle path.** The first rule alone cured 51382274. But of 6,251 seeds like it, drawn from 40 million, five had failed and still did: the job had simply needed the path later.
+So the 20 s now count from a missed keep-alive, if that leaves the message 10.9 s. For the sum to stay under 30 s, keep-alives come every 8 s and not 12, which costs an idle link
+2.5 more packets a minute each way. And a healthy job can now fail if three short faults leave such a path no contact for 28 s.
+We did not make a missed keep-alive fatal by itself. That would end jobs that never need the path, and every idle link would have to ping a paused machine.
+
+**A rule that lost.** Disregarding a lone sign whenever the answer after the cut was prompt ended a healthy job, in 1 of 19,614 seeds with congestion, no UDP and a fault of 9.5 s (64379628).
+There the congestion had ended during the cut. Hence the prompt answer before it.
+
+**Seed 98785219 still fails,** one in 100 million, and there the checker is wrong. No link uses the pair that is cut, and the job ends well after 59 s, because it drew a tiny limit on large messages in flight.
+The checker gives a job 30 s after such a cut to end or fail.
 
 ## The cost of a seed
 

@@ -73,6 +73,10 @@ class Simulated(JobTest):
     def test_lost_pings_do_not_draw_out_a_short_cut(self):
         self.passes(2904906)
 
+    def test_one_sign_of_congestion_counts_unless_answers_were_prompt(self):
+        for seed in 64379628, 149607863:
+            self.passes(seed)
+
     def passes(self, seed):
         run = subprocess.run([BUILD / "tests" / "simulator", "--first", str(seed), "--seeds", "1"],
                              capture_output=True, text=True, timeout=200)

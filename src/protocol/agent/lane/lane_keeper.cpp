@@ -121,6 +121,8 @@ void LaneKeeper::advance(Time now) {
   now_ = std::max(now_, now);
   demand_.advance(now_, [&](LaneName name) {
     if (machine_.outflows.has_closed_or_busy_rank(name.peer) || !can_open(name)) return false;
+    // It would get stuck at once, and its handshake adds to the queue.
+    if (machine_.links.is_congested()) return false;
     machine_.broker.dial_lane(name.peer, name.number, now_);
     return true;
   });

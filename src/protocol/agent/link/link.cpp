@@ -57,7 +57,9 @@ void Link::check_invariants() const {
 
 void Link::advance(Time now) {
   if (state_ == kClosed) return;
+  const Time keep_alive_due = expects_keep_alives() ? health_.keep_alive_due() : kNever;
   health_.await(awaits(), stream_.watch(), now);
+  if (now - kMoment > keep_alive_due) health_.on_keep_alive_missed(keep_alive_due, now);
   if (now >= probe_due()) probe(now);
   health_.advance(now);
   judge(now);
@@ -97,6 +99,11 @@ Awaits Link::awaits() const {
   if (!stream_.is_delivered()) return Awaits::kReceipts;
   const bool is_watched = stream_.watch() == LinkWatch::kAlways || health_.is_judging();
   return is_watched ? Awaits::kHeartbeats : Awaits::kKeepAlives;
+}
+
+// If it has no connection, it makes one when the next is due.
+bool Link::expects_keep_alives() const {
+  return stream_.connection() || (state_ == kDisconnected && need_ == Need::kForGood);
 }
 
 // Opening and resting.
@@ -175,7 +182,7 @@ void Link::on_datagram(const Ping& datagram, Time now) {
   if (datagram.kind != Ping::kPong) {
     return on_train_report({datagram.sent, datagram.kind == Ping::kRoom}, now);
   }
-  if (now - datagram.sent <= kMoment) dialer_.hurry();
+  if (now - datagram.sent <= kMoment) dialer_.hurry(datagram.sent);
   on_answer(datagram.receipt, {.asked = datagram.sent, .is_pong = true}, now);
 }
 
@@ -251,11 +258,14 @@ Time Link::connection_wanted_from() const {
     if (is_blind && context_.congestion.last_sign() == Time::min()) return health_.doubt_from();
     const Duration pinging = kPingsBeforeDialling * pinger_.interval();
     const Time asked_from = std::max(health_.doubt_from(), pinger_.last_pong());
-    const Time usual = asked_from + std::clamp(pinging, kMoment, kCongestedMoment);
+    // One handshake answers both ends, so they also come to doubt together, and in a queue their
+    // dials would cross.
+    const Duration turn = dialer_.gives_way() && health_.is_congested() ? kMoment : Duration{};
+    const Time usual = asked_from + std::clamp(pinging, kMoment, kCongestedMoment) + turn;
     return pinger_.is_late_but_answered() ? std::max(usual, health_.suspect_from()) : usual;
   }
   // An idle link may have been closed by a peer that rests, or has finished.
-  return state_ == kDisconnected && health_.is_idle() ? health_.doubt_from() : Time::min();
+  return state_ == kDisconnected && health_.is_idle() ? health_.keep_alive_due() : Time::min();
 }
 
 Time Link::dial_due() const {
@@ -402,9 +412,14 @@ void Link::drop_connection(Time now) {
 
 void Link::on_gone(Connection& connection, Time now) {
   if (connection.is_probe) return prober_.forget(connection);
-  if (&connection != stream_.connection()) return dialer_.forget(connection);
-  stream_.detach();
-  dialer_.give_way(now);
+  if (&connection == stream_.connection()) {
+    stream_.detach();
+    dialer_.give_way(now);
+  } else {
+    dialer_.forget(connection);
+  }
+  // The peer has probably left, and this machine stays until a refusal shows that.
+  if (context_.closing && !stream_.connection() && !is_refused()) dialer_.resume_usual_pace();
 }
 
 // Losing.

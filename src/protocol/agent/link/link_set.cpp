@@ -135,6 +135,10 @@ bool LinkSet::is_refused(NodeId peer) const {
 
 bool LinkSet::is_judging() const { return parts_->context.links_judging > 0; }
 
+bool LinkSet::is_congested() const {
+  return parts_->last_seen < parts_->context.congestion.last_sign() + link::kLongestWait;
+}
+
 bool LinkSet::note_outage(Duration length, Time now) {
   return parts_->context.outages.note(length, now);
 }

@@ -75,6 +75,8 @@ class LinkSet {
   bool has_left(NodeId peer) const { return is_lost(peer) && is_refused(peer); }
   // A long silence has just ended, and may yet be found fatal. That takes a second or two.
   bool is_judging() const;
+  // Whether there has been a sign of congestion in the last few seconds.
+  bool is_congested() const;
   // Another machine's link has just seen a short fault end. False if that is no news.
   bool note_outage(Duration length, Time now);
   // Opens a link that may be released later. Unless open() has been called for it too, a released

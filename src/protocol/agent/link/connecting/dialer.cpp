@@ -7,6 +7,7 @@ namespace sluice::link {
 namespace {
 
 constexpr std::size_t kMaxAttempts = 6;
+constexpr Time kAtOnce = Time::min();
 
 }  // namespace
 
@@ -20,10 +21,12 @@ Time Dialer::next_dial() const {
 }
 
 Time Dialer::next_unhurried_dial() const {
-  return attempts_.empty() ? std::max(not_before_, rested_at_) : kNever;
+  if (attempts_.empty()) return std::max(not_before_, rested_at_);
+  return not_before_ == kAtOnce ? next_dial() : kNever;
 }
 
 Connection& Dialer::dial(Duration handshake, Time now) {
+  last_dial_ = now;
   not_before_ = now + std::max(kDialInterval, handshake);
   rested_at_ = now + std::max(kUnhurriedDialInterval, handshake);
   return begin_attempt(now);
@@ -59,8 +62,13 @@ void Dialer::give_up(Connection& attempt) {
   connections_.close(attempt);
 }
 
-void Dialer::hurry() {
-  if (is_unanswered()) not_before_ = Time::min();
+void Dialer::hurry(Time pinged) {
+  if (is_unanswered() && last_dial_ <= pinged) not_before_ = kAtOnce;
+}
+
+void Dialer::resume_usual_pace() {
+  if (attempts_.empty())
+    not_before_ = rested_at_ = std::min(not_before_, last_dial_ + kDialInterval);
 }
 
 void Dialer::give_way(Time now) {

@@ -16,17 +16,21 @@ class Dialer {
   // When to dial, if a connection is wanted. The kernel repeats a dial too seldom to catch the end
   // of a cut, so a new one starts while the last is unanswered.
   Time next_dial() const;
-  // The same for a link that can wait: one dial at a time.
+  // The same for a link that can wait: one dial at a time, unless hurry() says that it was lost.
   Time next_unhurried_dial() const;
   // No other dial follows while this one may still be on its way.
   Connection& dial(Duration handshake, Time now);
   // A trial dial, if the last dial is unanswered. It lasts only until the next dial of either kind.
   Connection* dial_in_between(Time now);
-  // The path has just passed a datagram, so it would pass a dial.
-  void hurry();
+  // The ping of that time has been answered. A dial that it overtook was lost, and a new one would
+  // pass.
+  void hurry(Time pinged);
+  // Stops waiting for a slow handshake, if none is on its way any more.
+  void resume_usual_pace();
 
   // Both ends are likely to want a connection now. One of them waits a moment.
   void give_way(Time now);
+  bool gives_way() const { return gives_way_; }
   // True unless this hello, or a later one, was seen before.
   bool on_hello(const Greeting& hello, bool is_first_contact, Time now);
   // The link has a working connection.
@@ -44,6 +48,7 @@ class Dialer {
   bool gives_way_;
   std::vector<Connection*> attempts_;  // oldest first
   std::optional<ConnectionId> trial_;  // the last trial dial
+  Time last_dial_ = Time::min();
   Time not_before_ = Time::min();
   Time rested_at_ = Time::min();  // for unhurried dials
   std::uint64_t generation_ = 0;  // the highest that either end is known to have used

@@ -15,11 +15,11 @@ namespace sluice::link {
 
 class Congestion {
  public:
-  void on_crawl(Time now) { last_crawl_ = last_sign_ = now; }
-  void on_peers_report(Time now) { last_sign_ = now; }
-  void on_full_queue(Time now) { last_sign_ = now; }
-  void on_tcp_queue(Time now) { last_tcp_queue_ = last_sign_ = now; }  // see tcp_queue.h
-  void on_deep_queue(Time now) { last_deep_queue_ = last_sign_ = now; }
+  void on_crawl(Time now) { last_crawl_ = note_sign(now); }
+  void on_peers_report(Time now) { note_sign(now); }
+  void on_full_queue(Time now) { note_sign(now); }
+  void on_tcp_queue(Time now) { last_tcp_queue_ = note_sign(now); }  // see tcp_queue.h
+  void on_deep_queue(Time now) { last_deep_queue_ = note_sign(now); }
   // A link's answers have begun to come late, or no longer do.
   void on_link_late(Time now) {
     if (links_late_++ == 0) late_since_ = now;
@@ -31,13 +31,21 @@ class Congestion {
   bool is_present(Time now) const { return now < last_sign_ + kCongestionLasts; }
   bool was_lately(Time now) const { return now < last_sign_ + kAfterCongestion; }
   bool had_tcp_queue(Time now) const { return now < last_tcp_queue_ + kAfterCongestion; }
+  // One lost packet can make a frame late, and so give signs for a moment.
+  bool has_lasted() const { return last_sign_ > first_sign_ + kCongestionLasts; }
   Time last_sign() const { return last_sign_; }
   Time last_deep_queue() const { return last_deep_queue_; }
   // The machine's own questions may be what fills the queue, so all its links ask far less often.
   bool calls_for_thrift(Time now) const { return links_late_ > 0 && now >= late_since_ + kMoment; }
 
  private:
+  Time note_sign(Time now) {
+    if (!was_lately(now)) first_sign_ = now;
+    return last_sign_ = now;
+  }
+
   Time last_crawl_ = Time::min();
+  Time first_sign_ = Time::min();  // of this spell
   Time last_sign_ = Time::min();
   Time last_deep_queue_ = Time::min();
   Time last_tcp_queue_ = Time::min();

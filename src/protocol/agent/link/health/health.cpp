@@ -24,6 +24,15 @@ void Health::await(Awaits what, LinkWatch watch, Time now) {
   round_trip_.expire(now);
 }
 
+// A path that nobody needs may stay cut. But a short fault elsewhere may be all that has kept it
+// idle, so the deadline counts from that keep-alive, if this leaves room for one more such fault.
+void Health::on_keep_alive_missed(Time due, Time now) {
+  if (is_idle() || context_.congestion.was_lately(now)) return;
+  if (due + context_.config.silence_limit.deadline() < now + context_.silence_limit()) return;
+  SLUICE_MARK("link: it was needed after a missed keep-alive");
+  last_proof_ = due - kProofHolds;
+}
+
 // The connection.
 
 void Health::on_new_connection(Time now) {
@@ -97,7 +106,8 @@ void Health::look_back(Time now) {
   const Time limit = silence_.reaches(context_.silence_limit());
   if (now < limit) return;
   const Duration left_out = std::max(question_put_off(), cut_began - silence_.since());
-  hindsight_.look_back(silence_.since(), now - limit - left_out, watch_, now);
+  const bool was_clear = round_trip_.was_prompt() && !context_.congestion.has_lasted();
+  hindsight_.look_back(silence_.since(), now - limit - left_out, was_clear, watch_, now);
 }
 
 // Pings that never stopped coming end nothing: the cut may be one-way.
@@ -111,15 +121,15 @@ bool Health::has_been_quiet(Time now) const {
 }
 
 // A frame may have waited in the network since before its sender died. So it cannot end a silence
-// that only the job's start has forgiven. And the tree takes it for proof only if it waited neither
-// behind data nor in a cut: the kernel of a stopped machine goes on sending both.
+// that only the job's start has forgiven, nor clear a suspect. And the tree takes it for proof only
+// if it waited neither behind data nor in a cut: a stopped machine's kernel goes on sending both.
 void Health::on_frame(bool is_fresh, bool is_outdated, Time now) {
   // The frames behind it say that the peer has not heard us since, and not for our own pause.
   if (is_outdated && woke_at_ <= silence_.since() && !is_congested_) return;
   if (is_idle() || now >= silence_.reaches(context_.config.silence_limit.deadline())) return;
   const bool is_on_time = now < std::max(silence_.since() + kCongestedMoment, woke_at_ + kMoment);
   if (is_fresh) on_proof_of_life(is_on_time ? now : silence_.since());
-  if (watch_ != LinkWatch::kAlways) last_proof_ = now;
+  if (watch_ != LinkWatch::kAlways && now < suspect_from()) last_proof_ = now;
   on_heard(now);
 }
 
@@ -130,6 +140,7 @@ void Health::on_hello(bool shows_movement, Time now) {
     const bool is_on_time = is_idle() || shows_movement || now < silence_.since() + kLongestWait;
     on_proof_of_life(is_on_time ? now : silence_.since() + kLongestWait);
     on_heard(now);
+    if (!is_idle()) last_answer_ = now;
   }
   if (shows_movement) on_moved(now);
   was_last_heard_by_hello_ = true;
@@ -239,12 +250,9 @@ void Health::on_refused(Time dialed, Time now) {
   if (is_gone || is_too_long) fatal_refusals_ = length;
 }
 
-// Its last words say why, so they get some time to come. If it has given this link up, little of
-// P6's 30 s may be left.
 void Health::on_peer_failed(bool for_this_link, Time now) {
-  const bool may_be_slow = !for_this_link && context_.congestion.was_lately(now);
-  const Duration wait = may_be_slow ? kDefaultSilenceLimit : kLastWordsTake;
-  given_up_by_peer_at_ = std::min(given_up_by_peer_at_, now + wait);
+  Time& heard_at = for_this_link ? peer_lost_link_at_ : peer_failed_at_;
+  heard_at = std::min(heard_at, now);
 }
 
 // Probing.
@@ -331,8 +339,11 @@ Duration Health::handshake_time(Time now) const {
 
 Time Health::waited_in_vain_from() const {
   if (is_idle()) return waiting_since_ + kMissedKeepAlive;
-  // The links of the tree decide between 9.5 and 11.5 s, so they ask promptly on any path.
-  const Duration wait = watch_ == LinkWatch::kAlways ? kMoment : moment();
+  // The links of the tree decide between 9.5 and 11.5 s, so they ask promptly on any path. But
+  // under congestion only datagrams can time a fault: see Hindsight::decide().
+  const bool times_faults = watch_ == LinkWatch::kAlways &&
+                            (context_.has_had_a_datagram() || !context_.congestion.has_lasted());
+  const Duration wait = times_faults ? kMoment : moment();
   const Time since = std::max(std::min(silence_.since(), waiting_since_), last_answer_);
   if (!are_unproven_) return since + wait;
   // What the link awaits may be behind those bytes. But they prove nothing, so they put the
@@ -389,6 +400,18 @@ Time Health::too_silent_at() const {
 
 Time Health::out_of_patience_at() const {
   return has_own_patience() ? once_awake(patient_until_, patient_until_) : kNever;
+}
+
+// Its last words say why, so they get some time to come. A queue may show only meanwhile. But if
+// it has given this link up, little of P6's 30 s may be left.
+Time Health::given_up_by_peer_at() const {
+  const auto after = [](Time heard_at, Duration wait) {
+    return heard_at == kNever ? kNever : heard_at + wait;
+  };
+  const bool may_be_slow =
+      context_.congestion.was_lately(peer_failed_at_) || round_trip() > kPromptRoundTrip;
+  return std::min(after(peer_lost_link_at_, kLastWordsTake),
+                  after(peer_failed_at_, may_be_slow ? kDefaultSilenceLimit : kLastWordsTake));
 }
 
 Time Health::too_stalled_at() const {

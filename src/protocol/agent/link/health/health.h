@@ -44,6 +44,9 @@ class Health {
       : context_(context), hindsight_(context), round_trip_(context.congestion) {}
 
   void await(Awaits what, LinkWatch watch, Time now);
+  // The peer's, on an idle link; or kNever.
+  Time keep_alive_due() const { return is_idle() ? waiting_since_ + kKeepAliveInterval : kNever; }
+  void on_keep_alive_missed(Time due, Time now);
   void on_new_connection(Time now);
   // Bytes may hide a frame if they prove nothing themselves, but one that does may be behind them.
   void on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now);
@@ -106,7 +109,7 @@ class Health {
   Time too_silent_at() const;
   Time out_of_patience_at() const;  // for a link that has never been up
   Time too_stalled_at() const;
-  Time given_up_by_peer_at() const { return given_up_by_peer_at_; }
+  Time given_up_by_peer_at() const;
   // The length of a fault that has been found fatal.
   std::optional<Duration> fatal_silence() const { return hindsight_.fatal_silence(); }
   std::optional<Duration> fatal_refusals() const { return fatal_refusals_; }
@@ -150,7 +153,8 @@ class Health {
   RoundTrip round_trip_;
   Silence refusal_{kDefaultSilenceLimit};  // of dials; there may have been a gap in our own pause
   std::optional<Duration> fatal_refusals_;
-  Time given_up_by_peer_at_ = kNever;
+  Time peer_failed_at_ = kNever;  // when it first said so
+  Time peer_lost_link_at_ = kNever;
 
   // The connection. A stall goes on from one connection to the next.
   Silence stall_{kMostExcusedStall};

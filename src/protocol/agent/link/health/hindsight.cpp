@@ -10,7 +10,8 @@ Duration Hindsight::explained(Time now) const {
   return std::max(totals.brief - isolation_then_.brief, Duration{});
 }
 
-void Hindsight::look_back(Time silent_since, Duration overdue, LinkWatch watch, Time now) {
+void Hindsight::look_back(Time silent_since, Duration overdue, bool path_was_clear, LinkWatch watch,
+                          Time now) {
   // A machine that asks seldom does not know when the path came back.
   if (case_ || overdue < Duration{} || context_.congestion.calls_for_thrift(now)) return;
   const bool is_ours = overdue >= explained(now);
@@ -22,6 +23,7 @@ void Hindsight::look_back(Time silent_since, Duration overdue, LinkWatch watch, 
            .explained = explained(now),
            .decided_from = is_ours ? now : now + kParentsVerdictTakes,
            .last_sign_of_congestion = context_.congestion.last_sign(),
+           .path_was_clear = path_was_clear,
            .watch = watch};
   ++context_.links_judging;
 }
@@ -34,8 +36,9 @@ Time Hindsight::wants_answer_from() const {
 // they take several round trips to find that it has ended.
 void Hindsight::decide(bool by_datagram, Duration round_trip, Time now) {
   if (now < wants_answer_from()) return;
+  const bool can_time = by_datagram || (case_->path_was_clear && round_trip <= kPromptRoundTrip);
   const Time last_sign = std::max(context_.congestion.last_deep_queue(),
-                                  by_datagram ? Time::min() : case_->last_sign_of_congestion);
+                                  can_time ? Time::min() : case_->last_sign_of_congestion);
   if (last_sign + kRoundTripLifetime >= case_->silent_since) {
     if (!by_datagram && now < case_->decided_from + kMoment) return;  // a pong may yet come
     SLUICE_MARK("link: congestion may have drawn a silence out");

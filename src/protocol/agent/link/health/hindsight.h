@@ -18,8 +18,10 @@ class Hindsight {
   // explains.
   Duration explained(Time now) const;
 
-  // Something has come from the peer. `overdue` is by how much the silence exceeds the limit.
-  void look_back(Time silent_since, Duration overdue, LinkWatch watch, Time now);
+  // Something has come from the peer. `overdue` is by how much the silence exceeds the limit. The
+  // path was clear if it had given a prompt answer, and no lasting signs of congestion.
+  void look_back(Time silent_since, Duration overdue, bool path_was_clear, LinkWatch watch,
+                 Time now);
   // An answer has come that was prompt, or that showed a deep queue.
   void decide(bool by_datagram, Duration round_trip, Time now);
 
@@ -48,6 +50,7 @@ class Hindsight {
     Time decided_from;
     // Before it ended, since a frame that was cut in two looks like one.
     Time last_sign_of_congestion;
+    bool path_was_clear;
     LinkWatch watch;
     Time verdict_due = kNever;
   };

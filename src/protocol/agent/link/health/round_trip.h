@@ -36,6 +36,7 @@ class RoundTrip {
   }
 
   Duration length() const { return shows_queue_ ? length_ : std::min(length_, kCongestedMoment); }
+  bool was_prompt() const { return length_ > Duration{} && length_ <= kPromptRoundTrip; }
   bool is_late() const { return late_since_ != kNever; }
   bool shows_queue() const { return shows_queue_; }
   // From then on the link should ask again, or kNever.

@@ -80,6 +80,19 @@ TEST_F(KeepingLanes, TheAgentSleepsWhileAClosedLaneWaitsForItsFarEnd) {
   EXPECT_TRUE(near.has_handed_over);
 }
 
+TEST_F(KeepingLanes, NoneIsDialledUntilCongestionIsOver) {
+  const Duration delay = std::exchange(cluster.delay, 600ms);
+  cluster.run(8s);
+  cluster.delay = delay;
+  near.spoil();
+  for (const bool is_over : {false, true}) {
+    cluster.run(is_over ? 5s : 1s);
+    cluster.send(1, 0, 100, 8);
+    cluster.run(10ms);
+    EXPECT_EQ(near.is_open(), is_over);
+  }
+}
+
 TEST_F(KeepingLanes, TheRestOfAClosedLaneWaitsForTheResume) {
   stop();
   near.block();

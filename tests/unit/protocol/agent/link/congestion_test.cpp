@@ -37,6 +37,51 @@ TEST_P(SlowLink, FramesThatBlockEachOthersAcknowledgementsKeepTheirConnection) {
   EXPECT_LE(dials(), passes_datagrams ? 2u : 140u / 2);
 }
 
+TEST_P(SlowLink, OneDialAnswersBothEnds) {
+  connect_slowly(LinkWatch::kWhileInUse);
+  a->send(kMaxRecordBytes);
+  b->send(kMaxRecordBytes);
+  run(30s);
+  EXPECT_LE(dials(), 30u / 5 + 4);
+}
+
+TEST_P(SlowLink, AStarvedLinkOfTheTreeAsksPromptlyOnlyWithDatagrams) {
+  connect_slowly(LinkWatch::kAlways);
+  b->send(8000);
+  while (!all_arrived()) run(100ms);
+  run(800ms);
+  b->is_paused = true;
+  const std::size_t before = a->dials + a->datagrams;
+  run(2s);
+  EXPECT_EQ(a->dials + a->datagrams > before, passes_datagrams);
+}
+
+TEST_P(SlowLink, PongsBringNoDialForwardThatTheyHaveNotOvertaken) {
+  connect_slowly(LinkWatch::kAlways);
+  a->drops_long_writes_until = b->drops_long_writes_until = now + 1h;
+  window = kMiB;
+  b->records.reader = [](ConstBytes) {};
+  const std::size_t before = a->dials;
+  a->send(8000);
+  a->links.append_last_words(1, Blob(100));  // so it dials while its pings are on their way
+  run(1s);
+  EXPECT_LE(a->dials - before, 3u);
+}
+
+TEST_P(SlowLink, AMachineThatIsLeavingSoonFindsThatItsPeerHasGone) {
+  connect_slowly(LinkWatch::kAlways);
+  b->send(kMaxRecordBytes);
+  run(2s);
+  a->links.begin_closing();
+  b->is_paused = true;
+  reset_connections();
+  run(300ms);  // its kernel takes one more dial
+  b->refuses = true;
+  reset_connections();
+  run(300ms);
+  EXPECT_TRUE(a->links.is_refused(1));
+}
+
 TEST_P(SlowLink, AFrameGoesOnWhereItsLastConnectionLeftIt) {
   connect_slowly(LinkWatch::kAlways);
   std::size_t written = 0;

@@ -265,13 +265,17 @@ TEST(LinkLiveness, ARecordMayWaitAnyTimeForTheFirstConnectionOnceTheStartIsOver)
   EXPECT_TRUE(network.b->got_all_from(*network.a));
 }
 
-// Such frames prove nothing, so only a question can make use of the gaps.
-TEST(LinkLiveness, OldFramesDoNotKeepAStartingLinkFromAskingBetweenCuts) {
-  FakeNetwork network;
+void begin_check_ins(FakeNetwork& network) {
   for (auto* host : {network.a.get(), network.b.get()}) {
     host->links.begin_start(network.now + 5min);
     host->links.open_on_known_path(1 - host->self, network.now);
   }
+}
+
+// Such frames prove nothing, so only a question can make use of the gaps.
+TEST(LinkLiveness, OldFramesDoNotKeepAStartingLinkFromAskingBetweenCuts) {
+  FakeNetwork network;
+  begin_check_ins(network);
   network.open_both(LinkWatch::kAlways);
   network.run(1s);
   for (const Duration until_a_gap : {9490ms, 19110ms}) {
@@ -283,6 +287,73 @@ TEST(LinkLiveness, OldFramesDoNotKeepAStartingLinkFromAskingBetweenCuts) {
   network.delay = 1ms;
   for (int cut = 0; cut < 3; ++cut) suffer(network, Fault::kCutBoth, 9500ms, 120ms);
   EXPECT_FALSE(network.lost_anything());
+}
+
+TEST(LinkLiveness, AStartingLinkReconnectsInTheGapThatItsPingHasFound) {
+  FakeNetwork network;
+  begin_check_ins(network);
+  network.run(1s);
+  network.a->send(100);
+  suffer(network, Fault::kCutBoth, 9300ms, 100ms);
+  EXPECT_EQ(network.b->received(), 1u);
+}
+
+// It tells of a record that arrived during the cut, which says nothing for the connection now.
+TEST(LinkLiveness, AHelloDoesNotKeepAConnectionThatHasBackedOff) {
+  for (Duration cut = 5s; cut < 5020ms; cut += 1ms) {
+    FakeNetwork network;
+    network.passes_datagrams = false;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1100ms);
+    set_fault(network, Fault::kCutB, true);
+    network.run(cut);
+    network.a->send(100);
+    suffer(network, Fault::kCutB, 5ms, 50ms);
+    network.b->send(100);
+    network.run(150ms);
+    EXPECT_EQ(network.a->received(), 1u) << in_seconds(cut);
+  }
+}
+
+TEST(LinkLiveness, AnOldFrameDoesNotClearASuspect) {
+  FakeNetwork network;
+  begin_check_ins(network);
+  network.run(1s);
+  network.delay = 19600ms;
+  network.b->send(100);
+  network.run(1ms);
+  network.a->send(100);
+  set_fault(network, Fault::kCutBoth, true);
+  network.run(24s);
+  EXPECT_EQ(network.a->records.losses.size(), 1u);
+}
+
+// A short fault elsewhere has held the job up for the first 11 s.
+TEST(LinkLiveness, ACutOfAnIdlePathIsFatalWithinThirtySecondsOfItsStart) {
+  for (const Fault cut : {Fault::kCutBoth, Fault::kCutWithReset}) {
+    FakeNetwork network;
+    network.open_both(LinkWatch::kWhileInUse);
+    network.run(10ms);
+    set_fault(network, cut, true);
+    network.run(11s);
+    network.a->send(100);
+    network.run(18s);
+    EXPECT_EQ(network.a->records.losses.size(), 1u);
+  }
+}
+
+TEST(LinkLiveness, APathThatWasCutWhileNobodyNeededItStillHasTimeForAShortFault) {
+  for (Duration idle = 8s; idle < 22s; idle += 1s) {
+    FakeNetwork network;
+    network.open_both(LinkWatch::kWhileInUse);
+    network.run(1s);
+    set_fault(network, Fault::kCutBoth, true);
+    network.run(idle);
+    network.a->send(100);
+    suffer(network, Fault::kCutBoth, 9500ms, 30s);
+    EXPECT_FALSE(network.lost_anything());
+    EXPECT_EQ(network.b->received(), 1u);
+  }
 }
 
 // Otherwise the limit at the end that hears would begin only when the other end has given up.

@@ -307,6 +307,44 @@ TEST(LinkVerdict, ItReachesAPeerEvenIfItsReasonCannot) {
   }
 }
 
+TEST(LinkVerdict, ItsReasonGetsLongerBehindAQueue) {
+  FakeNetwork network;
+  network.open_both(LinkWatch::kAlways);
+  network.run(1s);
+  network.delay = 50ms;
+  network.b->records.reader = [](ConstBytes) {};
+  network.a->drops_long_writes_until = network.now + 6s;
+  network.a->links.append_last_words(1, Blob(400));
+  network.run(9s);
+  EXPECT_GT(network.b->records.frames, 0u);
+  EXPECT_FALSE(network.lost_anything());
+}
+
+// The second half of a frame of machine 0's is held up, which is a sign of congestion.
+void split_a_frame(FakeNetwork& network) {
+  const std::size_t window = std::exchange(network.window, 200);
+  network.a->send(300);
+  network.run(0ms);
+  const Duration delay = std::exchange(network.delay, 900ms);
+  network.run(delay);
+  network.delay = delay;
+  network.window = window;
+  network.run(900ms);
+}
+
+TEST(LinkVerdict, OneLateFrameDoesNotExcuseALongCutWithoutDatagrams) {
+  FakeNetwork network;
+  network.passes_datagrams = false;
+  network.open_both(LinkWatch::kAlways);
+  network.run(1100ms);
+  split_a_frame(network);
+  network.a->is_cut = network.b->is_cut = true;
+  network.run(11500ms);
+  network.a->is_cut = network.b->is_cut = false;
+  network.run(1s);
+  EXPECT_EQ(network.b->records.losses.size(), 1u);
+}
+
 TEST(LinkVerdict, AFullQueueThatPassesOnlyShortPacketsIsOnlyDelay) {
   for (const Duration one_way : {80ms, 160ms}) {
     FakeNetwork network;
