@@ -272,6 +272,8 @@ bool Machine::is_terminating() const { return parts_->lifecycle.is_terminating()
 void Machine::advance(Time now) {
   Parts& parts = *parts_;
   parts.lifecycle.watch_self(now);
+  // An alert must not wait while the lanes that have met the overflow are closed.
+  if (parts.uses_lanes() && parts.recovery.must_stop()) parts.recovery.advance(now);
   if (parts.broker) parts.broker->advance(now);
   if (parts.lanes && parts.lifecycle.stage() > Stage::kFinalize) parts.lanes->on_job_finalized();
   if (parts.uses_lanes()) parts.lanes->advance(now);

@@ -201,7 +201,10 @@ bool LaneKeeper::needs_looks(const Slot& slot) const {
 void LaneKeeper::begin_drain(Time now) {
   drain_began_ = now_ = std::max(now_, now);
   board_.unsent.add_all(pump_.held_slots());  // the far ends need their credit now
-  for (Slot& slot : slots_) slot.is_draining = !has_drained(slot);
+  for (Slot& slot : slots_) {
+    reset_if_owed(slot);  // from the last stop, since which a pump may have written
+    slot.is_draining = !has_drained(slot);
+  }
   deadline_ = now_;
 }
 
@@ -241,11 +244,11 @@ void LaneKeeper::add_undrained_machines(std::vector<NodeId>& machines) const {
 void LaneKeeper::end_drain(const Fence& fence) {
   const NodeId self = machine_.self;
   for (Slot& slot : slots_) {
-    slot.is_draining = false;
     const NodeId peer = slot.name.peer;
     if (fence.has_machine(peer) || std::ranges::binary_search(fence.links, LinkName{peer, self})) {
       close(slot);
     }
+    slot.is_draining = false;
   }
 }
 

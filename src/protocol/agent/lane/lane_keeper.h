@@ -6,7 +6,8 @@
 // which only the last waits for a rank:
 //
 //  1. Its socket is reset, no process may enter it any more, and a delivery that is under way is
-//     revoked. kLaneEnd tells the far end how much has been delivered.
+//     revoked. kLaneEnd tells the far end how much has been delivered. If the lane has drained in
+//     a stop, only the reset waits for the resume.
 //  2. Once the far end has said the same, the rest of the ring is given to the flow. Only then may
 //     its ranks use their outboxes, so their order is kept.
 //  3. Records that were still being filled follow. Once no rank is in the lane, its slot is free.
@@ -109,6 +110,7 @@ class LaneKeeper final : public LaneEnds {
 
     // While it closes.
     std::unique_ptr<LanePump::Held> held;
+    bool owes_reset = false;
     bool has_sent_end = false;
     std::optional<std::uint64_t> rest;  // where the records begin that it has yet to look at
     std::vector<Stretch> unfinished;    // before that
@@ -125,6 +127,7 @@ class LaneKeeper final : public LaneEnds {
   bool has_drained(const Slot& slot);
   void close_if_blocked(Slot& slot);
   void close(Slot& slot);
+  void reset_if_owed(Slot& slot);
   void go_on_closing(Slot& slot);
   bool is_visited(const Slot& slot, LaneVisit::Purpose purpose) const;
   void send_end(NodeId peer, const EndBody& body);

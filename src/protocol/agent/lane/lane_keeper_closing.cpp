@@ -16,8 +16,14 @@ void LaneKeeper::close(Slot& slot) {
   slot.held = std::make_unique<LanePump::Held>(*pump_.find(number_of(slot)));
   pump_.remove(number_of(slot));
   set_state(slot, Slot::State::kClosing);
-  sockets_.reset(number_of(slot));
+  // An overflow closes dozens of lanes, and the whole job would wait for their resets in turn.
+  slot.owes_reset = true;
+  if (!wire_.job_is_stopped() || slot.is_draining) reset_if_owed(slot);
   ++counters_.lanes_closed;
+}
+
+void LaneKeeper::reset_if_owed(Slot& slot) {
+  if (std::exchange(slot.owes_reset, false)) sockets_.reset(number_of(slot));
 }
 
 bool LaneKeeper::is_visited(const Slot& slot, Purpose purpose) const {
@@ -26,6 +32,7 @@ bool LaneKeeper::is_visited(const Slot& slot, Purpose purpose) const {
 
 void LaneKeeper::go_on_closing(Slot& slot) {
   using enum Slot::State;
+  if (!wire_.job_is_stopped()) reset_if_owed(slot);
   if (slot.state == kOpen || has_finalized_ || is_damaged_) return;
   if (!std::exchange(slot.has_sent_end, true)) {
     const std::optional<std::uint64_t> delivered = end_deliveries(slot);

@@ -66,6 +66,9 @@ class Recovery {
   Time deadline() const;
 
   bool is_stopped() const { return epoch_ > epochs_ended_; }
+  bool must_stop() const {
+    return !is_stopped() && (newest_epoch_ > epoch_ || !overflows_.empty());
+  }
   // How often this machine has resumed.
   std::uint64_t epochs_ended() const { return epochs_ended_; }
   bool is_idle() const { return !is_stopped() && !must_stop() && timing_.is_settled(); }
@@ -92,9 +95,6 @@ class Recovery {
   void on_first_answer(Time now);
   void on_report(NodeId from, ConstBytes body, Time now);
   void on_resume_record(NodeId from, ConstBytes body, Time now);
-  bool must_stop() const {
-    return !is_stopped() && (newest_epoch_ > epoch_ || !overflows_.empty());
-  }
   void stop(Time now);
   std::vector<LinkName> undrained_links() const;
   Evidence own_evidence(Time now);

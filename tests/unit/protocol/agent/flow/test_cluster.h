@@ -32,7 +32,7 @@ class TestCluster {
     bool deliver(const PacketHeader& header, ConstBytes payload) override;
     std::vector<RankId> closed_ranks() const override { return closed; }
     PoolPressure pool_pressure() const override { return pressure; }
-    void set_stopped(bool) override {}
+    void set_stopped(bool is_stopped) override { on_stop_or_resume(is_stopped); }
     void on_recovered(RankId) override {}
     Time read_clock() const override { return cluster_.now; }
     void on_job_started() override {}
@@ -51,6 +51,7 @@ class TestCluster {
    public:
     Machine machine;
     bool is_frozen = false;
+    std::function<void(bool is_stopped)> on_stop_or_resume = [](bool) {};
     PoolPressure pressure = PoolPressure::kLow;
     std::vector<RankId> closed;
     std::uint64_t writes = 0;

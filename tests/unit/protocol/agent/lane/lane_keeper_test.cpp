@@ -10,12 +10,16 @@ struct End final : QuietLanes {
   void serve(Machine& machine) { machine.open_lanes(memory_, *this, *this); }
   void block() { memory_.board().blocked.add(0); }
   void spoil() { memory_.board().unusable.add(0); }
+  void send_unacknowledged() { memory_.lane(0).sent.store(sizeof(LaneRecord)); }
   bool is_open() const { return memory_.board().open.load() != 0; }
 
   bool job_is_stopped() const override { return is_stopped; }
   void on_deserted(int) override { has_handed_over = true; }
+  void reset(int) override { ++resets; }
+  bool has_bytes_in_flight(int) override { return true; }
 
   bool is_stopped = false;
+  int resets = 0;
   bool has_handed_over = false;  // the rest of its ring, to the flow
 };
 
@@ -104,6 +108,29 @@ TEST_F(KeepingLanes, TheRestOfAClosedLaneWaitsForTheResume) {
   near.is_stopped = false;
   cluster[0].machine.advance(cluster.now);
   EXPECT_TRUE(near.has_handed_over);
+}
+
+TEST_F(KeepingLanes, ARecoveryDoesNotWaitForTheResetOfALaneThatMetTheOverflow) {
+  cluster[0].on_stop_or_resume = [&](bool is_stopped) {
+    near.is_stopped = is_stopped;
+    EXPECT_EQ(near.resets, 0);
+    EXPECT_EQ(near.is_open(), is_stopped);
+  };
+  near.spoil();
+  cluster[0].machine.on_overflow(0, cluster.now);
+  cluster[0].machine.advance(cluster.now);
+  ASSERT_TRUE(near.is_stopped);
+  cluster.run(5ms);
+  EXPECT_FALSE(near.is_stopped);
+  EXPECT_EQ(near.resets, 1);
+}
+
+TEST_F(KeepingLanes, ALaneThatClosesUndrainedIsResetAtOnce) {
+  near.send_unacknowledged();
+  stop();
+  near.block();
+  cluster[0].machine.advance(cluster.now);
+  EXPECT_EQ(near.resets, 1);
 }
 
 }  // namespace
