@@ -150,11 +150,6 @@ struct Agent::Parts {
   // Spins for one turn, or sleeps. The agent sets `agent_asleep` before its last look for work, so
   // a rank that adds work after that look sees the flag and wakes it.
   void wait_for_events(Time deadline) {
-    if (was_stopped && last_turn < stopped_at + std::chrono::milliseconds(2) &&
-        segment.facts().cores != shm::CoreSupply::kShort) {
-      loop.run_once({});
-      return;
-    }
     if (spin && !spin->has_given_up() && !can_spin()) spin->give_up();
     if (spin && spin->goes_on(last_turn)) {
       if (!ranks.has_work_for(machine) || ++turns_without_polling % 4 == 0) loop.run_once({});
@@ -210,7 +205,6 @@ struct Agent::Parts {
   // it to wake, and to win its core from a spinning rank, for each record of the recovery.
   void stay_awake_for_recovery() {
     shm::show_core(segment.machine().agent_runs_on, sched_getcpu() + 1);
-    stopped_at = last_turn;
     spin.emplace(waits);
   }
 
@@ -262,7 +256,6 @@ struct Agent::Parts {
   Machine machine;
   Time last_turn{};
   Time next_audit{};
-  Time stopped_at{};
   Time borrows_until{};
   bool was_stopped = false;
   std::optional<os::CpuSet>
