@@ -581,3 +581,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LK2 | `test_a_stopped_agent_ends_though_the_launcher_has_killed_its_ranks` has lost its mark of an open bug, [which is fixed](bugs/stopped-agent-outlives-its-ranks.md). Its body is the same | |
 | PC1 | `skipped_large_start` now runs its case three times, and `test_different_orders` begins with one more set of large collectives. Neither had failed. A communicator's first four persistent collectives [draw no ticket](survey-fourth-pass.md#persistent-collectives), so the first would no longer have met its case | Only additions: no check or limit has changed. The third run draws tickets, as the only one did. |
 | LN1 | The unit test `AnIdleLinkHoldsNoBuffersAndOnlyKeepsItsPathWarm` counts a minute's keep-alives. It demands exactly 7 in place of exactly 5, because [they now come every 8 s](rare-seeds.md#the-second-search) and not 12. The first four lines of `OldFramesDoNotKeepAStartingLinkFromAskingBetweenCuts` became a function, unchanged | |
+| FE2 | In `lane_keeper_test.cpp` the fake sockets now count resets and always claim bytes in flight, and a host of `TestCluster` can tell a test of its stops. Two new cases need that. The old cases send nothing on their lanes, and are unchanged | |

@@ -2,7 +2,7 @@
 
 **Problem.** With lanes, [a recovery took 1.46 ms at the median](speed-of-the-second-release.md#the-costs) against 0.84 at `bd9037a`, and one in six took 4 to 17 ms, all of it in the drain.
 
-**The tail is gone, but the aim of `bd9037a`'s times is still missed:** the median is 0.66 ms against 0.49, and the longest 2.9 against 1.7.
+**The median is now level with `bd9037a`'s, but the longest recovery still misses:** [with 32 ranks](#the-resets), 0.86 ms against 0.91, and 3.6 against 2.0.
 
 ## The cause
 
@@ -49,7 +49,7 @@ So an agent that stops now asks for its core at once, and spins as it does after
 
 The first of the busy sittings still had a recovery of 17 ms with it. Asking for the core at all times gained nothing: 1.52 in the second sitting.
 
-## Where it stands
+## After those two
 
 Each cell has the median, the longest, and the number of recoveries.
 
@@ -60,5 +60,49 @@ Each cell has the median, the longest, and the number of recoveries.
 | 8 ranks on 8 cores, which was not tuned on | 0.51, 1.2; 51 | 1.29, 3.5; 51 | 0.60, 3.3; 51 |
 | bytes resent in the first row | 3.2 to 3.3% | 2.0 to 2.5% | 2.2 to 2.6% |
 
-The steps are level within 2%. What is left of the median is in the drain: the collector's agent resets up to twelve sockets in turn, at 15 to 35 µs each. Putting that off would only move it past the end of the timing.
-We take the longest recoveries to be an agent's first wake-up, which only an agent that never sleeps could avoid.
+The steps are level within 2%. What is left of the median is in the drain: the collector's agent resets up to twelve sockets in turn, at 15 to 35 µs each. We thought that putting it off would only move it past the end of the timing.
+We took the longest recoveries to be an agent's first wake-up, which only an agent that never sleeps could avoid.
+
+## The resets
+
+With a lane for each rank, 32 ranks give the collector's agent up to 24 sockets to reset. A trace showed that it reset those that had met the full pool even before it stopped: eleven took 0.3 ms, while the alert waited.
+The others' acknowledgements then waited for the rest. A sender's reset takes only 6 to 20 µs, and three agents share those.
+
+- **D.** An agent with an overflow stops, and sends its alert, before it looks at its lanes.
+- **E.** A lane that closes during a stop, and has drained, is reset after the resume. The far end learns of it from `kLaneEnd`. An undrained one is still reset at once, since that is what drains it.
+- **F.** For the first 2 ms of a stop, the agent neither sleeps nor yields (`a401e7a3`).
+
+These are of 32 ranks as 4 nodes, on a virtual machine with 32 cores that ran nothing else. The job is the one above with `--burst 420 --quiet-ranks 8` and no rest. One build had a switch for each option, and they took turns
+on the same new seeds. Each median is of two runs, with 20 to 34 recoveries. The host kept the cores waiting for 9, 1 and 4 s in the three sittings. Times are in ms.
+
+| | medians | the longest of each run | bytes resent |
+|---|---|---|---|
+| `bd9037a` | 0.96, 0.83, 0.91 | 1.5, 2.0; 1.5, 1.4; 1.3, 1.6 | 3.1% |
+| before | 1.39, 1.29, 1.16 | 3.7, 3.2; 2.5, 6.2; 2.9, 1.6 | 4.0 to 4.5% |
+| D | 1.28, 1.04, 0.99 | 4.2, 1.7; 2.0, 1.7; 1.9, 1.2 | 3.5 to 4.3% |
+| E | 0.94, 0.88, 1.02 | 3.6, 1.3; 3.0, 1.0; 4.8, 4.3 | 4.1 to 4.5% |
+| **D and E** (`689eadb6`) | 1.02, 0.73, 0.86 | 2.5, 3.6; 3.0, 1.9; 1.9, 1.0 | 3.7 to 4.1% |
+| D, E and F | 0.85, 0.67, 0.68 | 5.2, 5.6; 2.0, 2.3; 1.1, 0.9 | 3.8 to 4.0% |
+
+E saves no work. But all machines go on sooner, and only the collector's agent is then busy. We left F out, because its worst recoveries were the longest when the host was least calm.
+It may keep a core from the very rank whose claim the drain awaits, but we did not show that.
+
+An earlier sitting lost 239 s of processor time to the hypervisor in 88 s. Its medians were 1.30 for `bd9037a`, 2.40 before, 1.76 with D and E, and 1.56 with F too. Three more options were added to D and E there,
+and in a noisy sitting of 16 ranks, in which D and E gave 0.63. The two disagree, so we kept none:
+
+| | 32 ranks | 16 ranks |
+|---|---|---|
+| a stopped agent does not spin | 1.78 | 1.54 |
+| an agent asks for its core at all times | 1.36 | 1.20 |
+| its time slice is 0.1 ms, not 0.5 | 1.38 | 1.43 |
+
+## What the slowest wait for
+
+We traced the scheduler beside the agents' steps, on a shared host. Seven recoveries took 1.6 to 4.5 ms.
+
+- In three, an agent was ready to run but had no core for 0.9 to 3.8 ms: once behind a rank, and twice behind another program.
+- In two, 1.4 and 2.2 ms passed within one step of an agent that had a core. The hypervisor was stealing time, so we put it down to that.
+- In the other two no agent waited long for a core, and we read no further.
+
+None that we read waited for a timer or for TCP. With a rank on every core, an agent must win one from a rank that pumps. At `bd9037a` the agents carry the flood, and so have their cores already.
+Only a higher priority or a core of its own would end that wait. The first needs privileges, and the second costs a rank. We could not trace the calm machine.
