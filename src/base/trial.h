@@ -2,5 +2,6 @@
 #pragma once
 #include <cstdlib>
 namespace sluice {
+inline int posted_entries = 0;
 inline const int kTrial = std::getenv("X") ? std::atoi(std::getenv("X")) : 0;
 }

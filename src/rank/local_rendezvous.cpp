@@ -70,7 +70,7 @@ void LocalRendezvous::hurry(Time due_by) {
   });
 }
 
-void LocalRendezvous::volunteer() { show(!is_too_much_ || kTrial & 8, only_receiver_); }
+void LocalRendezvous::volunteer() { show(!is_too_much_ || kTrial & 8 || (kTrial & 8192 && posted_entries == 0), only_receiver_); }
 
 void LocalRendezvous::end_spell() {
   announced_bytes_ = 0;
