@@ -9,7 +9,6 @@
 #include "rank/last_words.h"
 #include "rank/libfabric/fabric.h"
 #include "rank/spinning.h"
-#include "base/trial.h"
 
 namespace sluice {
 namespace {
@@ -123,7 +122,7 @@ void Engine::hand_over_tasks(bool is_wanted) {
 // An answer from another core comes sooner than idle() would be ready for it.
 bool Engine::has_packet_soon() const {
   constexpr int kLooks = 64;
-  if (!(kTrial & 2 && port_.last_was_local) && (!has_one_machine_ || attachment_.facts().cores != shm::CoreSupply::kForAll)) return false;
+  if (!has_one_machine_ || attachment_.facts().cores != shm::CoreSupply::kForAll) return false;
   for (int look = 0; look < kLooks && mutex_.threads_in_calls() == 1; ++look) {
     if (inbox_.has_packet()) return true;
     os::pause_in_spin();
@@ -310,7 +309,6 @@ void Engine::publish_pace() {
   } else {
     progressed = read_inbox(has_enough);
     port_.on_inbox_read();
-    if (progressed && kTrial & 1) connections_.prepare_to_leave();
   }
   connections_.look();
   return send_what_is_due(progressed);

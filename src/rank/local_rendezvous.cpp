@@ -1,5 +1,4 @@
 #include "rank/local_rendezvous.h"
-#include "base/trial.h"
 
 namespace sluice {
 namespace {
@@ -70,7 +69,7 @@ void LocalRendezvous::hurry(Time due_by) {
   });
 }
 
-void LocalRendezvous::volunteer() { show(!is_too_much_ || kTrial & 8 || (kTrial & 8192 && posted_entries == 0), only_receiver_); }
+void LocalRendezvous::volunteer() { show(!is_too_much_, only_receiver_); }
 
 void LocalRendezvous::end_spell() {
   announced_bytes_ = 0;
@@ -104,7 +103,6 @@ bool LocalRendezvous::read(std::int32_t index, std::uint64_t address, Bytes out)
     if (!out.empty()) std::memmove(out.data(), reinterpret_cast<void*>(address), out.size());
     return true;
   }
-  if (kTrial & 8 && is_too_much_) show(false, only_receiver_);
   return out.size() >= kWorthASystemCall && !accepts_help_from(index, out.size()) &&
          peer_memory_.read(attachment_.segment().board(index), address, out);
 }

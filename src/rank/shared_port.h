@@ -47,7 +47,6 @@ class SharedPort final : public Port {
       wake_inbox_waiters();
   }
   void renew_hints();
-  bool last_was_local = false;
 
  private:
   std::optional<std::int32_t> local_index(RankId rank) const {

@@ -18,7 +18,7 @@
 namespace sluice {
 
 // A rank has at most this many connections that it dialled, and as many that it answered.
-inline constexpr std::size_t kMostConnectionsEachWay = 32;
+inline constexpr std::size_t kMostConnectionsEachWay = 12;
 
 // What a rank is told of a new connection, or of a dial that has failed.
 struct RankConnection {

@@ -1,5 +1,4 @@
 #include "protocol/lane/lane_watch.h"
-#include "base/trial.h"
 
 namespace sluice {
 namespace {
@@ -26,7 +25,6 @@ std::uint64_t LaneWatch::choose(std::uint64_t lanes, bool stays) {
     own_.watched.store(std::popcount(watched) <= kMostLanesKept ? watched : 0);
     if (is_helper()) board_.helpers.add(index_);
     if (!is_helper() && watched != 0) return watched;
-    if (kTrial & 256 && looks_.load() > 48 && looks_.load() % 16 != 0) return watched;
   } else {
     if (count_up(polls_) % kPollsPerSweep != 0) return watched;
     age_sources();

@@ -1,7 +1,6 @@
 #include "protocol/agent/lane/stand_in.h"
 
 #include "base/mark.h"
-#include "base/trial.h"
 
 namespace sluice {
 namespace {
@@ -26,7 +25,7 @@ void StandIn::advance(Time now) {
   // A drain must not wait for a tick.
   const bool is_needed = is_tick || !ticks_ || !was_ticking || wire_.job_is_stopped();
   const std::size_t bytes = is_needed ? pump() : 0;
-  if (was_awaited(bytes) && is_alone && !(kTrial & 128)) {
+  if (was_awaited(bytes) && is_alone) {
     SLUICE_MARK("lane: something had waited for the agent");
     hurried_until_ = now + kTicksOfAHurry * limits_.hurried_tick;
   }

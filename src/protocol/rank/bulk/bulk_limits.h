@@ -2,7 +2,6 @@
 #pragma once
 
 #include "protocol/common/rank_connections.h"
-#include "base/trial.h"
 
 namespace sluice {
 
@@ -17,8 +16,8 @@ struct BulkLimits {
   std::size_t early_bytes = 4 * kMiB;
   Duration early_lifetime = std::chrono::seconds(30);
   // A peer must have sent this much in large messages to be worth a dial.
-  std::uint64_t bytes_worth_a_dial = kTrial & 1024 ? 128 * kKiB : kMiB;
-  std::size_t most_connections = kTrial & 32 ? 32 : 12;
+  std::uint64_t bytes_worth_a_dial = kMiB;
+  std::size_t most_connections = kMostConnectionsEachWay;
   // What a connection has in flight should arrive within this time and two round trips, since a
   // recovery waits for it. But it may always have `least_flight_bytes`. See flight_limit.h.
   Duration drain_time = std::chrono::milliseconds(8);

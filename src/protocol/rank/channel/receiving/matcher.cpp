@@ -30,7 +30,6 @@ PostedQueue& Matcher::queue_for(const Pattern& pattern) {
 }
 
 void Matcher::post(PostedEntry& entry) {
-  ++posted_entries;
   entry.number = next_number_++;
   queue_for(entry.pattern).push_back(entry);
 }

@@ -3,7 +3,6 @@
 
 #include "protocol/rank/channel/channels.h"
 #include "protocol/rank/channel/receiving/arrival_queue.h"
-#include "base/trial.h"
 
 namespace sluice {
 
@@ -25,7 +24,6 @@ class Matcher {
     if (!landmarks_.empty()) [[unlikely]] {
       drop_landmark(entry);
     }
-    --posted_entries;
     queue_for(entry.pattern).erase(entry);
   }
   ReceiveRequest* earliest_receive(Channel& from, const Envelope& envelope);

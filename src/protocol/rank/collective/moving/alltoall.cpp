@@ -7,7 +7,6 @@
 #include "protocol/rank/collective/reducing/lengths.h"
 #include "protocol/rank/collective/run_ahead.h"
 #include "protocol/rank/collective/transfers.h"
-#include "base/trial.h"
 
 namespace sluice::collective {
 namespace {
@@ -69,7 +68,7 @@ Step alltoall_bundled(Operation& op, const Blocks& input, const Blocks& output) 
 // At each shift every rank has a different target, so nobody is swamped.
 Step alltoall_direct(Operation& op, const Blocks& input, const Blocks& output, bool skips_empty) {
   const bool may_be_short = !output.is_uniform();
-  Transfers transfers(op, kTrial & 4096 ? 4 : 2 * op.tuning().window);
+  Transfers transfers(op, 2 * op.tuning().window);
   transfers.wait_for_receivers();
   for (int shift = 1; shift < op.size(); ++shift) {
     const int source = (op.self() + op.size() - shift) % op.size();

@@ -1,7 +1,0 @@
-// Switches for the trials of journal/real-programs.md. Several remove a guarantee.
-#pragma once
-#include <cstdlib>
-namespace sluice {
-inline int posted_entries = 0;
-inline const int kTrial = std::getenv("X") ? std::atoi(std::getenv("X")) : 0;
-}
