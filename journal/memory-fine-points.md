@@ -24,7 +24,7 @@
 | Each agent | Bound |
 |---|---|
 | flows | 0.6 KiB for each of N, and 4 bytes for each rank that is closed or busy |
-| its ranks' connections | a descriptor and 0.2 KiB for each of at most 25 L, and 0.7 KiB for each of at most 12 L + 128 handshakes |
+| its ranks' connections | a descriptor and 0.2 KiB for each of at most 53 L, and 0.7 KiB for each of at most 26 L + 128 handshakes |
 | counts of data records, for the drain | 0.2 KiB for each link |
 | the latest report of each child in a recovery | N / 4 bytes, and 12 for each undrained link, up to 64 KiB |
 | recoveries that a frozen machine has yet to confirm | 0.3 KiB for each that ends during the freeze, which the silence limit bounds |

@@ -34,8 +34,8 @@ class Footprint(JobTest):
         self.assertLessEqual(since_init, 5, "two messages of 1 MiB are the program's own")
 
     def test_threads_and_descriptors(self):
-        """Three ranks have a core each, and so use lanes. Sixteen use up their connections."""
+        """Three ranks have a core each, and so use lanes. Twenty-eight use up their connections."""
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:3])
-        for ranks in 3, 16:
+        for ranks in 3, 28:
             report = self.run_job("e2e_footprint", ranks=ranks, nodes=ranks)
             print(max(line for line in report["output"].splitlines() if "threads" in line))

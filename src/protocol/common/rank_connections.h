@@ -17,8 +17,9 @@
 
 namespace sluice {
 
-// A rank has at most this many connections that it dialled, and as many that it answered.
-inline constexpr std::size_t kMostConnectionsEachWay = 12;
+// A rank has at most this many connections that it dialled, and as many that it answered. That is
+// enough for all its neighbours in a grid of three dimensions.
+inline constexpr std::size_t kMostConnectionsEachWay = 26;
 
 // What a rank is told of a new connection, or of a dial that has failed.
 struct RankConnection {

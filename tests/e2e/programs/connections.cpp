@@ -147,7 +147,7 @@ void UndisturbedSteps() {
 // Everyone sends to everyone. Later only neighbours do, and must get connections although the
 // others have taken all the room.
 void MorePeersThanConnections() {
-  constexpr int kMostSockets = 24;
+  constexpr int kMostSockets = 52;
   Stream stream(1);
   for (int shift = Size() - 1, sockets = 2; shift > 1; --shift, sockets += 2) {
     stream.StartSend((Rank() + shift) % Size(), kWorthADial);

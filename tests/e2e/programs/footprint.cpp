@@ -11,7 +11,7 @@ using namespace sluice_test;
 
 namespace {
 
-constexpr long kMostThreads = 6, kMostFurtherDescriptors = 33;
+constexpr long kMostThreads = 6, kMostFurtherDescriptors = 57;  // without room for lanes
 
 long EntriesOf(const char* folder) {
   return std::distance(std::filesystem::directory_iterator(folder), {});

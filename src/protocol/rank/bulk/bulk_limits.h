@@ -18,6 +18,11 @@ struct BulkLimits {
   // A peer must have sent this much in large messages to be worth a dial.
   std::uint64_t bytes_worth_a_dial = kMiB;
   std::size_t most_connections = kMostConnectionsEachWay;
+  // A rank dials fewer until a connection has had a round trip as short as this. More would save
+  // only copies, which are not the limit on a distant network, and their data would prolong a
+  // recovery.
+  Duration near_round_trip = std::chrono::microseconds(500);
+  std::size_t most_distant_connections = 12;
   // What a connection has in flight should arrive within this time and two round trips, since a
   // recovery waits for it. But it may always have `least_flight_bytes`. See flight_limit.h.
   Duration drain_time = std::chrono::milliseconds(8);

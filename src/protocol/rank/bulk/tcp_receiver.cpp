@@ -77,6 +77,9 @@ void TcpReceiver::on_dial_ended(const RankConnection& connection, Time now) {
     SLUICE_MARK("bulk: a dial failed");
     return health_.on_error(connection.peer, now);
   }
+  if (connections_.least_round_trip(connection.id) <= limits_.near_round_trip) {
+    most_connections_ = limits_.most_connections;
+  }
   Source& source = sources_.emplace_back(limits_, connections_, connection, now);
   health_.needs_trial(source.peer) ? start_trial(source, now) : open(source);
 }

@@ -85,7 +85,7 @@ class TcpReceiver {
   };
   enum class Turn : std::uint8_t { kNothing, kMoved, kCanGoOn, kLost };
 
-  bool is_full() const { return sources_.size() + dialled_.size() >= limits_.most_connections; }
+  bool is_full() const { return sources_.size() + dialled_.size() >= most_connections_; }
   Source* source_of(RankId peer);
   void note_unconnected(RankId peer, std::uint64_t bytes, Time now);
   void dial(RankId peer);
@@ -122,6 +122,8 @@ class TcpReceiver {
   RankConnections& connections_;
   BulkPath::Owner& owner_;
   RankCounters& counters_;
+  std::size_t most_connections_ =
+      std::min(limits_.most_connections, limits_.most_distant_connections);
   std::list<Source> sources_;
   std::vector<RankId> dialled_;  // and not answered yet
   std::unordered_map<RankId, std::uint64_t> bytes_unconnected_;

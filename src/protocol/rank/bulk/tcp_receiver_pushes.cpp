@@ -15,7 +15,7 @@ constexpr Duration kShortestWaitForTurn = std::chrono::microseconds(200);
 // longer ones.
 void TcpReceiver::on_eager_message(const Envelope& envelope, Time now) {
   const std::size_t connections = sources_.size() + dialled_.size();
-  if (source_of(envelope.source) || 3 * connections >= 2 * limits_.most_connections) return;
+  if (source_of(envelope.source) || 3 * connections >= 2 * most_connections_) return;
   note_unconnected(envelope.source, envelope.bytes, now);
 }
 

@@ -108,7 +108,7 @@ class ConnectedPair {
     std::uint64_t bytes_unacknowledged(ConnectionId id) override {
       return pair.connections.at(id).from[self].in_flight.size();
     }
-    Duration least_round_trip(ConnectionId) override { return {}; }
+    Duration least_round_trip(ConnectionId) override { return pair.round_trip; }
     void close(ConnectionId id) override { pair.connections.at(id).is_reset |= pair.resets_arrive; }
     bool job_is_stopped() const override { return false; }
     void expect(const Outlook&) override {}
@@ -158,6 +158,7 @@ class ConnectedPair {
 
   const BulkLimits limits;
   Time now = Time{} + std::chrono::hours(1);
+  Duration round_trip{};  // as the connections report it
   std::size_t window = 2000;
   std::size_t outbox_packets = 1000;
   bool refuses_dials = false;

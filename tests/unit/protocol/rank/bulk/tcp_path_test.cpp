@@ -2,6 +2,7 @@
 
 #include "connected_pair.h"
 #include "protocol/rank/bulk/frames.h"
+#include "protocol/rank/bulk/tcp_receiver.h"
 
 namespace sluice::testing {
 namespace {
@@ -144,6 +145,40 @@ TEST(TcpPath, APeerThatCannotBeReachedIsDialledEverLessOften) {
     ASSERT_TRUE(transfer.has_succeeded());
   }
   EXPECT_EQ(pair.dials, 7U);  // at 0, 1, 3, 7, 15, 31 and 63 s
+}
+
+// A rank has a large message from each of many peers in turn, and every dial succeeds.
+std::size_t dials_among_many_peers(Duration round_trip) {
+  struct : BulkPath::Owner {
+    Pusher::Admission on_pushed(const PushedEnvelope&) override { return {}; }
+    void announce_pushes(RankId) override {}
+    void on_finished_by_sender(RankId, std::uint32_t) override {}
+    bool is_kept(RankId, std::uint32_t) override { return false; }
+    void on_fetch_ended(ReceiveRequest&) override {}
+    void on_path_opened(RankId) override {}
+    void on_path_closed() override {}
+    SendRequest* find_exposed(RankId, std::uint32_t) override { return nullptr; }
+    void on_fetched(RankId, std::uint32_t) override {}
+  } owner;
+  ConnectedPair pair;
+  pair.drops_dials = true;
+  pair.round_trip = round_trip;
+  RankCounters counters;
+  bulk::TcpReceiver receiver(pair.limits, pair.ranks[0], owner, counters);
+  for (RankId peer = 1; peer <= 100; ++peer) {
+    ReceiveRequest receive;
+    receive.matched.source = peer;
+    receive.pulled_bytes = kBytes;
+    const std::size_t dials_before = pair.dials;
+    EXPECT_FALSE(receiver.fetch(receive, pair.now));
+    if (pair.dials > dials_before) receiver.on_dial_ended({pair.dials, peer, true}, pair.now);
+  }
+  return pair.dials;
+}
+
+TEST(TcpPath, ARankConnectsToAllItsNeighboursInAGridUnlessTheyAreDistant) {
+  EXPECT_EQ(dials_among_many_peers(100us), 26U);
+  EXPECT_EQ(dials_among_many_peers(3ms), 12U);
 }
 
 TEST(TcpPath, NoMessageWaitsForADial) {
