@@ -119,10 +119,12 @@ void Engine::hand_over_tasks(bool is_wanted) {
          endpoint_.is_at_rest() && !endpoint_.bulletins().has_waiter();
 }
 
-// An answer from another core comes sooner than idle() would be ready for it.
+// An answer from another core comes sooner than idle() would be ready for it. In a job of several
+// machines idle() also polls sockets, which is put off only for a rank that has just sent locally.
 bool Engine::has_packet_soon() const {
   constexpr int kLooks = 64;
-  if (!has_one_machine_ || attachment_.facts().cores != shm::CoreSupply::kForAll) return false;
+  if (attachment_.facts().cores == shm::CoreSupply::kShort) return false;
+  if (!has_one_machine_ && !port_.last_packet_was_local()) return false;
   for (int look = 0; look < kLooks && mutex_.threads_in_calls() == 1; ++look) {
     if (inbox_.has_packet()) return true;
     os::pause_in_spin();
@@ -309,6 +311,7 @@ void Engine::publish_pace() {
   } else {
     progressed = read_inbox(has_enough);
     port_.on_inbox_read();
+    if (progressed) connections_.on_packets();
   }
   connections_.look();
   return send_what_is_due(progressed);

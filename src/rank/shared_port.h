@@ -34,6 +34,7 @@ class SharedPort final : public Port {
 
   RemotePath& remote() { return remote_; }
   LocalRendezvous& rendezvous() { return rendezvous_; }
+  bool last_packet_was_local() const { return last_packet_was_local_; }
 
   // Call it after reading the inbox. It wakes some of the writers that had found it full.
   void wake_inbox_waiters();
@@ -65,6 +66,7 @@ class SharedPort final : public Port {
   shm::PacketRing::TinyPayload tiny_payload_{};
   const void* last_cell_ = nullptr;
   std::uint32_t last_ack_ = 0;
+  bool last_packet_was_local_ = false;
   bool is_closed_ = false;
   Time last_alert_{};
   std::int32_t last_woken_ = attachment_.index();

@@ -48,6 +48,12 @@ class SocketConnections final : public RankConnections {
   // What has arrived can stay in the sockets until the program waits. Reading it at the end of each
   // call would delay the sends that follow, and cost a copy for the receives that follow.
   void prepare_to_leave() { skips_a_look_ = !outlook_.next_send_needs_news; }
+  // Packets from the inbox may have ended the wait, and a look costs as much as they did. But a
+  // stream of them must not starve the connections.
+  void on_packets() {
+    constexpr unsigned kRoundsPerLook = 8;
+    if (++rounds_with_packets_ % kRoundsPerLook != 0 && !outlook_.is_waiting) prepare_to_leave();
+  }
   void on_attention() { skips_a_look_ = false; }
   // The caller is about to return to the program. If a transfer can go on at once, the progress
   // thread takes it over, unless another call comes soon.
@@ -125,6 +131,7 @@ class SocketConnections final : public RankConnections {
   std::unique_ptr<SocketWatcher> watcher_;
   Outlook outlook_;
   bool skips_a_look_ = false;
+  unsigned rounds_with_packets_ = 0;
 };
 
 }  // namespace sluice
