@@ -1,4 +1,5 @@
 #include "protocol/lane/lane_watch.h"
+#include "base/trial.h"
 
 namespace sluice {
 namespace {
@@ -33,7 +34,11 @@ std::uint64_t LaneWatch::choose(std::uint64_t lanes, bool stays) {
 }
 
 std::uint64_t LaneWatch::sweep(std::uint64_t lanes) {
-  for (const LaneBoard::Reader& reader : readers_) lanes &= ~reader.watched.load();
+  static std::uint64_t lately, earlier, sweeps;
+  if (++sweeps % (kTrial & 1 ? 8 : 64) == 0) earlier = std::exchange(lately, 0);
+  if (!(kTrial & 3)) earlier = lately = 0;
+  for (const LaneBoard::Reader& reader : readers_) lately |= reader.watched.load();
+  lanes &= ~(lately | earlier);
   std::uint64_t chosen = 0;
   int slot = next_in_sweep_.load(std::memory_order_relaxed);
   for (int count = 0; count < kLanesPerSweep && chosen != lanes; ++count) {
