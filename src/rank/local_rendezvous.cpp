@@ -1,11 +1,10 @@
 #include "rank/local_rendezvous.h"
-#include "base/trial.h"
 
 namespace sluice {
 namespace {
 
 // Longer than a wake-up takes, and than the gaps between the calls of one exchange.
-const Duration kPatience = std::chrono::microseconds(kTrial & 256 ? 2000 : 50);
+constexpr Duration kPatience = std::chrono::microseconds(50);
 constexpr std::size_t kWorthASystemCall = 16 * kKiB;
 // Between far cores both copies go through memory, which a machine full of halos soon saturates.
 constexpr std::size_t kMostInFarHalos = kMiB;
@@ -32,7 +31,6 @@ void LocalRendezvous::on_unhurried(std::int32_t index, const PacketHeader& heade
   if (header.has(kRendezvous) && header.amount >= kWorthASystemCall) {
     only_receiver_ = announced_bytes_ == 0 || only_receiver_ == index + 1 ? index + 1 : 0;
     announced_bytes_ += header.amount;
-    is_collective_ = header.has(kCollectiveLane);
     program_is_sending_ |= !is_from_window_server(header.envelope());
     const bool is_exchange = announced_bytes_ > header.amount && only_receiver_ == 0;
     const bool are_far_halos =
@@ -71,7 +69,7 @@ void LocalRendezvous::hurry(Time due_by) {
   });
 }
 
-void LocalRendezvous::volunteer() { show(!is_too_much_ || (kTrial & 8 && !is_collective_), only_receiver_); }
+void LocalRendezvous::volunteer() { show(!is_too_much_, only_receiver_); }
 
 void LocalRendezvous::end_spell() {
   announced_bytes_ = 0;
@@ -105,7 +103,6 @@ bool LocalRendezvous::read(std::int32_t index, std::uint64_t address, Bytes out)
     if (!out.empty()) std::memmove(out.data(), reinterpret_cast<void*>(address), out.size());
     return true;
   }
-  if (kTrial & 8 && is_too_much_) show(false, only_receiver_);
   return out.size() >= kWorthASystemCall && !accepts_help_from(index, out.size()) &&
          peer_memory_.read(attachment_.segment().board(index), address, out);
 }

@@ -83,7 +83,6 @@ class LocalRendezvous {
   std::vector<Unhurried> unhurried_;
   std::uint64_t announced_bytes_ = 0;  // since the program last completed a wait
   std::int32_t only_receiver_ = 0;     // of those, as RankBoard::copies_for has it
-  bool is_collective_ = false;
   bool is_too_much_ = false;           // to copy; that holds for the rest of a collective
   bool program_is_sending_ = false;    // not just the window server, which no wait follows
   Duration extra_patience_{};

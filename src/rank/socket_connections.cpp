@@ -11,7 +11,6 @@
 #include "base/check.h"
 #include "os/local_socket.h"
 #include "os/timer.h"
-#include "base/trial.h"
 
 namespace sluice {
 namespace {
@@ -228,7 +227,6 @@ void SocketConnections::on_emptied(Socket& socket) {
   socket.is_readable = false;
   if (!std::exchange(socket.owes_acknowledgement, false)) return;
   // TCP would wait up to 40 ms for a reply to carry it, and a recovery would wait with it.
-  if (kTrial & 64) return;
   const int on = 1;
   setsockopt(socket.fd.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
 }
@@ -263,7 +261,7 @@ std::uint64_t SocketConnections::bytes_unacknowledged(ConnectionId id) {
   const Socket& socket = socket_of(id);
   int bytes = 0;
   // After a reset the kernel goes on counting the bytes that it has thrown away.
-  if (!socket.has_ended && !(kTrial & 64)) ioctl(socket.fd.get(), SIOCOUTQ, &bytes);
+  if (!socket.has_ended) ioctl(socket.fd.get(), SIOCOUTQ, &bytes);
   return bytes;
 }
 

@@ -1,5 +1,4 @@
 #include "protocol/lane/lane_watch.h"
-#include "base/trial.h"
 
 namespace sluice {
 namespace {
@@ -34,11 +33,7 @@ std::uint64_t LaneWatch::choose(std::uint64_t lanes, bool stays) {
 }
 
 std::uint64_t LaneWatch::sweep(std::uint64_t lanes) {
-  static std::uint64_t lately, earlier, sweeps;
-  if (++sweeps % (kTrial & 1 ? 8 : 64) == 0) earlier = std::exchange(lately, 0);
-  if (!(kTrial & 3)) earlier = lately = 0;
-  for (const LaneBoard::Reader& reader : readers_) lately |= reader.watched.load();
-  lanes &= ~(lately | earlier);
+  for (const LaneBoard::Reader& reader : readers_) lanes &= ~reader.watched.load();
   std::uint64_t chosen = 0;
   int slot = next_in_sweep_.load(std::memory_order_relaxed);
   for (int count = 0; count < kLanesPerSweep && chosen != lanes; ++count) {

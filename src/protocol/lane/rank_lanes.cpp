@@ -1,7 +1,6 @@
 #include "protocol/lane/rank_lanes.h"
 
 #include "base/mark.h"
-#include "base/trial.h"
 
 namespace sluice {
 
@@ -134,7 +133,7 @@ std::optional<std::uint64_t> RankLanes::attend(Caller caller) {
   if (watch_.is_helper() || caller == Caller::kPolls) board_.accept_offers();
   if (const std::uint64_t readable = still_readable_.take_all()) return readable;
   // A read that finds nothing costs no more than a poll.
-  if (!(kTrial & 4) && caller == Caller::kWaitsAlone && watch_.awaits_only(lanes)) return lanes;
+  if (caller == Caller::kWaitsAlone && watch_.awaits_only(lanes)) return lanes;
   const std::uint64_t readable = lanes != 0 ? wire_.poll(lanes) : 0;
   return readable != 0 || board_.has_work() ? std::optional(readable) : std::nullopt;
 }

@@ -16,7 +16,6 @@
 
 #include "base/check.h"
 #include "protocol/common/crypto/openssl.h"
-#include "base/trial.h"
 
 namespace sluice::link {
 namespace {
@@ -231,7 +230,6 @@ FrameTag poly1305(const Key& key, ConstBytes message) {
 }
 
 FrameTag gmac(const Key& key, ConstBytes message, Nonce nonce) {
-  if (kTrial & 32) return {};
 #ifdef SLUICE_HAS_IPSEC_MB
   if (intel_is_faster(message)) {
     ExpandedKey expanded;
@@ -252,7 +250,6 @@ Gmac::Gmac(const Key& key) : key_(key) {
 }
 
 FrameTag Gmac::tag(ConstBytes message, Nonce nonce) const {
-  if (kTrial & 32) return {};
 #ifdef SLUICE_HAS_IPSEC_MB
   if (intel_is_faster(message)) {
     return intel_gmac(*static_cast<const ExpandedKey*>(expanded_.get()), message, nonce);
