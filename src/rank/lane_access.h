@@ -11,7 +11,7 @@
 
 namespace sluice {
 
-// All of it needs the engine's mutex, but for can_poll(), has_checked(), poll() and wake_agent().
+// All of it needs the engine's mutex, but for can_poll(), poll() and wake_agent().
 class LaneAccess final : public shm::SharedLaneWire {
  public:
   explicit LaneAccess(const Attachment& attachment)
@@ -25,7 +25,6 @@ class LaneAccess final : public shm::SharedLaneWire {
   // poll notices such a one at no cost, so this makes a system call only if there has been neither
   // since the program last ran.
   bool check_descriptors();
-  bool has_checked() const { return has_checked_.load(std::memory_order_relaxed); }
   void on_enter() { has_checked_.store(false, std::memory_order_relaxed); }
   // When the job is over, and no other thread is in a call.
   void shut_down();
@@ -39,6 +38,7 @@ class LaneAccess final : public shm::SharedLaneWire {
   void show(LaneVisit visit) override;
   void wake_agent() override { attachment_.tell_agent(); }
 
+  bool has_checked() const { return has_checked_.load(std::memory_order_relaxed); }
   void call_agent();
   bool take_ticket(RankLanes& lanes);
   void forget_lanes_that_are_gone(RankLanes& lanes);

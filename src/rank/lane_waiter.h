@@ -42,9 +42,7 @@ class LaneWaiter {
   // Polling a flood's lanes takes a fifth as long as a read, so one look lasts for a long read of
   // each lane that it has found.
   bool look() {
-    using enum RankLanes::Caller;
-    const bool reads_blindly = mutex_.threads_in_calls() == 1 && remote_.access().has_checked();
-    const auto readable = remote_.lanes().attend(reads_blindly ? kWaitsAlone : kWaits);
+    const auto readable = remote_.lanes().attend(RankLanes::Caller::kWaits);
     if (!readable) return false;
     readable_ = *readable;
     pumps_left_ = std::max(std::popcount(readable_), 1);

@@ -29,11 +29,23 @@ std::uint64_t LaneWatch::choose(std::uint64_t lanes, bool stays) {
     if (count_up(polls_) % kPollsPerSweep != 0) return watched;
     age_sources();
   }
-  return watched | sweep(lanes & ~watched);
+  return watched | sweep(lanes & ~watched & ~(stays ? watched_lately() : watched_now()));
+}
+
+std::uint64_t LaneWatch::watched_now() const {
+  std::uint64_t lanes = 0;
+  for (const LaneBoard::Reader& reader : readers_) lanes |= reader.watched.load();
+  return lanes;
+}
+
+std::uint64_t LaneWatch::watched_lately() {
+  if (count_up(sweeps_) % kSweepsOfGrace == 0)
+    seen_watched_earlier_.store(seen_watched_.take_all());
+  seen_watched_.add_all(watched_now());
+  return seen_watched_.load() | seen_watched_earlier_.load();
 }
 
 std::uint64_t LaneWatch::sweep(std::uint64_t lanes) {
-  for (const LaneBoard::Reader& reader : readers_) lanes &= ~reader.watched.load();
   std::uint64_t chosen = 0;
   int slot = next_in_sweep_.load(std::memory_order_relaxed);
   for (int count = 0; count < kLanesPerSweep && chosen != lanes; ++count) {

@@ -3,7 +3,7 @@
 // Ranks that all poll all sockets fight over the kernel's cache lines, and take each other's
 // packets, which doubles the time of a small exchange. So a rank *watches* only the lanes that have
 // lately brought it packets. If its wait goes on, it becomes a *helper*. It then also *sweeps* the
-// lanes that nobody watches, a few at each look, and writes for other ranks.
+// lanes that nobody has lately watched, a few at each look, and writes for other ranks.
 // See journal/small-exchanges.md.
 //
 // All that it keeps are hints, so any thread of the rank may use it at any time.
@@ -18,6 +18,9 @@ class LaneWatch {
   static constexpr unsigned kLooksBeforeHelping = 16;  // about 5 µs
   static constexpr unsigned kPollsPerSweep = 8;        // which also count as one wait
   static constexpr int kLanesPerSweep = 8;
+  // A rank that stops watching has mostly just gone to send, and is back within microseconds. So a
+  // helper leaves its lanes alone for this many sweeps, or at most twice as many.
+  static constexpr unsigned kSweepsOfGrace = 32;
   // A rank with more sources than this is glad if others read them.
   static constexpr int kMostLanesKept = 2;
   // A lane that has brought nothing in this many waits, or at most twice as many, is forgotten.
@@ -30,10 +33,6 @@ class LaneWatch {
   // does not `stay`, and so nobody counts on it.
   std::uint64_t choose(std::uint64_t lanes, bool stays);
   void end_wait();
-  // Whether its wait is still short, and these are the few lanes that it keeps to itself.
-  bool awaits_only(std::uint64_t lanes) const {
-    return lanes != 0 && own_.watched.load() == lanes && !is_helper();
-  }
   bool is_helper() const { return looks_.load(std::memory_order_relaxed) > kLooksBeforeHelping; }
   bool is_one_of_several_helpers() const {
     return is_helper() && (board_.helpers.load() & ~SharedSet::bit(index_)) != 0;
@@ -41,6 +40,8 @@ class LaneWatch {
 
  private:
   void age_sources();
+  std::uint64_t watched_now() const;
+  std::uint64_t watched_lately();
   std::uint64_t sweep(std::uint64_t lanes);
 
   LaneBoard& board_;
@@ -48,6 +49,9 @@ class LaneWatch {
   const std::span<LaneBoard::Reader> readers_;
   LaneBoard::Reader& own_;
   SharedSet earlier_sources_{};
+  SharedSet seen_watched_{};
+  SharedSet seen_watched_earlier_{};
+  std::atomic<unsigned> sweeps_ = 0;
   std::atomic<unsigned> looks_ = 0;  // in this wait
   std::atomic<unsigned> polls_ = 0;
   std::atomic<unsigned> waits_ = 0;

@@ -132,8 +132,7 @@ std::optional<std::uint64_t> RankLanes::attend(Caller caller) {
   has_waited_.store(true, std::memory_order_relaxed);
   if (watch_.is_helper() || caller == Caller::kPolls) board_.accept_offers();
   if (const std::uint64_t readable = still_readable_.take_all()) return readable;
-  // A read that finds nothing costs no more than a poll.
-  if (caller == Caller::kWaitsAlone && watch_.awaits_only(lanes)) return lanes;
+  // A read in vain would cost no more, but it takes the socket's lock, which holds up arrivals.
   const std::uint64_t readable = lanes != 0 ? wire_.poll(lanes) : 0;
   return readable != 0 || board_.has_work() ? std::optional(readable) : std::nullopt;
 }

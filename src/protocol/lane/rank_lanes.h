@@ -46,11 +46,7 @@ class RankLanes {
   // Any thread may call these three at any time. A thread that spins calls attend() again and
   // again, and gives pump() the lanes that it returns, unless there is no work at all. A wait ends
   // with stop_waiting(), after which the thread must call see_to_unsent() if told so.
-  enum class Caller : std::uint8_t {
-    kPolls,
-    kWaits,
-    kWaitsAlone,  // no other thread minds if it pumps in vain
-  };
+  enum class Caller : std::uint8_t { kPolls, kWaits };
   std::optional<std::uint64_t> attend(Caller caller);
   [[nodiscard]] bool stop_waiting();
   void before_sleep();

@@ -75,9 +75,8 @@ bool RemotePath::spin() {
   }
   // It mostly gets as far as helping.
   const unsigned looks = random_.between(1U, 3 * LaneWatch::kLooksBeforeHelping);
-  const auto caller = random_.one_of({RankLanes::Caller::kWaits, RankLanes::Caller::kWaitsAlone});
   for (unsigned look = 0; look < looks; ++look) {
-    const std::optional<std::uint64_t> readable = lanes_.attend(caller);
+    const std::optional<std::uint64_t> readable = lanes_.attend(RankLanes::Caller::kWaits);
     if (!readable || lanes_.pump(*readable) == 0) continue;
     host().lanes().stir_spinners();
     return true;

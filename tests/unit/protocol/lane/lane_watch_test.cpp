@@ -22,7 +22,6 @@ class WatchingLanes : public testing::Test {
 TEST_F(WatchingLanes, AShortWaitLooksOnlyAtItsOwnSources) {
   board_.reader(0).sources.add(2);
   EXPECT_EQ(first_.choose(kOpen, true), 0b100U);
-  EXPECT_TRUE(first_.awaits_only(0b100));
   EXPECT_EQ(board_.helpers.load(), 0U);
 }
 
@@ -42,6 +41,9 @@ TEST_F(WatchingLanes, AHelperLeavesALaneToTheRankThatIsWatchingIt) {
   wait_long(second_);
   EXPECT_EQ(second_.choose(kOpen, true), kOpen - 1);
   first_.end_wait();
+  EXPECT_EQ(second_.choose(kOpen, true), kOpen - 1) << "that rank may only have gone to send";
+  for (unsigned sweep = 0; sweep < 2 * LaneWatch::kSweepsOfGrace; ++sweep)
+    second_.choose(kOpen, true);
   EXPECT_EQ(second_.choose(kOpen, true), kOpen);
 }
 
