@@ -11,7 +11,10 @@ using namespace sluice_test;
 
 namespace {
 
-constexpr long kMostThreads = 6, kMostFurtherDescriptors = 57;  // without room for lanes
+constexpr long kMostThreads = 6;
+
+// The large job has no lanes, but all 52 connections.
+long MostFurtherDescriptors() { return Size() > 13 ? 57 : 33; }
 
 long EntriesOf(const char* folder) {
   return std::distance(std::filesystem::directory_iterator(folder), {});
@@ -41,7 +44,7 @@ int main(int argc, char** argv) {
     const long threads = EntriesOf("/proc/self/task");
     const long further = EntriesOf("/proc/self/fd") - at_start;
     std::printf("%ld threads, %2ld further descriptors\n", threads, further);
-    EXPECT(threads <= kMostThreads && further <= kMostFurtherDescriptors);
+    EXPECT(threads <= kMostThreads && further <= MostFurtherDescriptors());
     MPI_Barrier(MPI_COMM_WORLD);
   }
   const long mib = MibOfAddressSpace();

@@ -277,6 +277,7 @@ void NeedlessWaiter(int round) {
     receive(waiter);
     for (int i = 0; i < kCells; ++i) receive(filler);
   } else if (Rank() == filler) {
+    ComputeUntil(signals->rounds_done[0], round);  // or else the waiter would never continue it
     Sleep(0.02);
     kill(owner, SIGSTOP);
     Sleep(0.02);
