@@ -143,7 +143,10 @@ class RequestList {
     int blamed_index = 0;
     int first_active = size();
     int first_done = size();
+    // Of a leading run of pending receives, only the first can matter.
+    const int pending = leading_pending_receives();
     for (int index = size() - 1; index >= 0; --index) {
+      if (index < pending) index = 0;
       Request* request = active(index);
       if (!request) continue;
       first_active = index;
@@ -159,6 +162,15 @@ class RequestList {
     if (!blamed) return;
     first_active_ = first_active;
     blame_.comm = blamed->blamed(handles_[blamed_index]);
+  }
+
+  int leading_pending_receives() {
+    const auto is_one = [&](MPI_Request handle) {
+      const Request* request = Request::find(*call_, handle);
+      const auto* receive = request ? std::get_if<ReceiveRequest>(&request->work) : nullptr;
+      return receive && request->is_active && !receive->done;
+    };
+    return static_cast<int>(std::ranges::find_if_not(handles_, is_one) - handles_.begin());
   }
 
   int first_ready() {
