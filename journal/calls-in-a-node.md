@@ -68,6 +68,8 @@ first 576 KiB, about a millisecond for each rank, and did not try to take them i
 
 ## Where the survey stands
 
+[The fourth pass](survey-fourth-pass.md) has later figures, and the causes of the rows that were not profiled here.
+
 `bench/survey` at 86f4ab6b: 229 rows on 8 ranks, with medians of three turns, as speeds against the best peer in each row. The peers were Open MPI 4 and 5 and MPICH 4 and 5, each in one setting, and Open MPI 5 in two
 on one node. The turns took 20 minutes on the shared host, so a peer's run may be minutes from ours. `bench/survey/run.py --prefixes FOLDER` repeats it, with two settings of each.
 
@@ -87,7 +89,7 @@ The Zen 3, on which we were slower, was not measured again. **The aims for the w
 | Rows | Speed | What stops them |
 |---|---|---|
 | 4 nodes: `sparse_alltoallv`, blocking at 8, 1,000, 16,384 and 50,000 bytes, nonblocking at 8 and 16,384 | 0.29 to 0.42 | MPICH sends only the blocks that are not empty. We also [check that the ranks agree about the empty ones](sparse-exchanges.md), which takes more rounds between machines. |
-| 4 nodes: `halo.waitall`, `testall` and `sendrecv` of 500 bytes; `pingpong.test` and `iprobe` | 0.32 to 0.48 | **Not found.** They are slow only after the survey's large messages. Alone, the first takes 41 µs and not 139, and `pingpong.test` 10 and not 19. The halos recover within the next few rows, and no lane closes. Our untested guess is that ranks abstain from spinning after our own threads have preempted them. |
+| 4 nodes: `halo.waitall`, `testall` and `sendrecv` of 500 bytes; `pingpong.test` and `iprobe` | 0.32 to 0.48 | [The socket watcher's timer](real-programs.md#what-each-change-gains), as we found later. They were slow only after the survey's large messages. Alone, the first takes 41 µs and not 139, and `pingpong.test` 10 and not 19. The halos recover within the next few rows, and no lane closes. Our wrong guess was that ranks abstain from spinning after our own threads have preempted them. |
 | 4 nodes: `persistent.allreduce.100000`; `mpi4py.sendrecv.object.100000` | 0.48; 0.30 | Not profiled. [The tags](pushes.md#the-roofline) allow about 0.8 at that size, and so explain only a part. |
 | 1 node: `swap.3000000` | 0.47 | Not profiled. Beyond 2 MiB we [read by system call](copies-in-a-machine.md#on-32-cores), which was chosen for 32 ranks, and MPICH copies twice. |
 | 1 node: `call.iprobe` | 0.50 | It takes 612 instructions, and a pending `MPI_Test` 496. The lock that lets the progress thread work takes two atomic operations, 18 ns, which is half of a peer's whole call. A biased lock could save only the first, since the second orders a handshake with other processes. |

@@ -34,7 +34,7 @@ The library's threads woke 6 to 11 times in those 1,000 steps, and not 370 to 2,
 
 That brought a cliff, which the survey found: for 64 ms after a long message, small halos took up to three times as long. Each call set the timer to 32 ms as it polled, and back to 2 as it left.
 A poll now keeps the 2 ms while a sender may be waiting (a8a9447f). Two ranks that swap 2 MiB and then 20 small halos, 200 times, set it 226 to 297 times and not 8,400. On a busy host such a halo took 15.3, 19.1 and 17.8 µs,
-against 24.5, 23.0 and 22.2, and ab0227f3's 18.9, 15.2 and 19.8. A call that polls during the transfer of a copied halo may still set it twice.
+against 24.5, 23.0 and 22.2, and ab0227f3's 18.9, 15.2 and 19.8. A call that polled during a transfer still set it twice, [until later](survey-fourth-pass.md#what-each-change-gains-by-itself).
 
 LU, FT and SPECFEM2D moved by 3% at most. That count and the runs with 32 ranks also had the longer patience of the next section. With 8 ms in place of 32, the long pattern gained nothing.
 Devito's figures include some Python in each turn, which draws them towards 1.
