@@ -31,6 +31,7 @@ The watchdog's status ends a lull, so that `sluice status` still sees a call.
 so an urgent packet wakes its progress thread more often.
 
 **Where it does nothing.** The first poll after any other call takes the lock, as do `MPI_Testall` and its kin. So does a rank that shares its core, has a collective or a long send pending, or belongs to a
-job of several machines, where a poll has sockets to look at and a core to yield.
+job of several machines, where a poll has sockets to look at and a core to yield. There asking the table only costs: a test took 495 ns against 473, and a probe 590 against 511,
+or 520 against 486 in the best of seven runs. Those builds also differ in their lanes.
 
 `mpi.repeated_polls` fails if a call is not counted, if the questions are not compared, or if a new lull keeps the old one's answers. We tried each.
