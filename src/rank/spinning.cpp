@@ -10,13 +10,11 @@ namespace {
 
 enum class SpinEnd : std::uint8_t { kNews, kHasHelped, kTimeToSleep };
 
-// Offers this thread's core to the agent. True if the agent is waiting for it.
+// Offers this thread's core to the agent. True if the agent may be waiting for it.
 bool agent_wants_core(const Attachment& attachment) {
   const std::int32_t core = sched_getcpu() + 1;
   shm::show_core(attachment.board().waits_on, core);
-  const shm::MachineBoard& machine = attachment.machine();
-  return machine.agent_runs_on.load(std::memory_order_relaxed) == core &&
-         !machine.agent_asleep.load();
+  return attachment.segment().agent_may_wait_for(core);
 }
 
 SpinEnd spin_until(os::Spin& spin, LooseBinding& binding, FunctionRef<bool()> has_news,

@@ -357,6 +357,12 @@ class Segment {
     return board(index).inbox_has_waiters.load() || inbox(index).holds_more_than(filling_bytes_);
   }
   PoolPressure highest_pool_pressure() const;
+  // `core` is as in `agent_runs_on`. An agent that the network has woken still seems asleep until
+  // it has its core, and in a stop the whole job waits for that.
+  bool agent_may_wait_for(std::int32_t core) const {
+    return machine().agent_runs_on.load(std::memory_order_relaxed) == core &&
+           (!machine().agent_asleep.load() || agent().is_stopped());
+  }
 
   // Fails every rank's calls. The first cause stands. One thread of each process may call it.
   void declare_failure(std::int32_t writer, std::string_view cause) const;

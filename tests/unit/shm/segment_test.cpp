@@ -102,5 +102,15 @@ TEST_F(SharedSegment, AnInboxTakesLittleWhileItsOwnerNearsOverflow) {
   EXPECT_EQ(fill(), PacketRing::kDataBytes / kMaxPayload - 4);
 }
 
+TEST_F(SharedSegment, AnAgentThatSeemsAsleepClaimsItsCoreOnlyDuringAStop) {
+  segment.machine().agent_runs_on.store(3);
+  EXPECT_TRUE(segment.agent_may_wait_for(3));
+  segment.machine().agent_asleep.store(true);
+  EXPECT_FALSE(segment.agent_may_wait_for(3));
+  ++segment.agent().recovery_phase;
+  EXPECT_TRUE(segment.agent_may_wait_for(3));
+  EXPECT_FALSE(segment.agent_may_wait_for(4));
+}
+
 }  // namespace
 }  // namespace sluice::shm
