@@ -2,7 +2,7 @@
 
 **Problem.** With lanes, [a recovery took 1.46 ms at the median](speed-of-the-second-release.md#the-costs) against 0.84 at `bd9037a`, and one in six took 4 to 17 ms, all of it in the drain.
 
-**The median is now level with `bd9037a`'s, but the longest recovery still misses:** [with 32 ranks](#the-resets), 0.86 ms against 0.91, and 3.6 against 2.0.
+**On a calm host they are now no longer than `bd9037a`'s:** [with 32 ranks](#what-the-slowest-waited-for) the median is 0.80 ms against 0.89, and the longest 1.9 for both.
 
 ## The cause
 
@@ -96,13 +96,28 @@ and in a noisy sitting of 16 ranks, in which D and E gave 0.63. The two disagree
 | an agent asks for its core at all times | 1.36 | 1.20 |
 | its time slice is 0.1 ms, not 0.5 | 1.38 | 1.43 |
 
-## What the slowest wait for
+## What the slowest waited for
 
-We traced the scheduler beside the agents' steps, on a shared host. Seven recoveries took 1.6 to 4.5 ms.
+We traced the scheduler beside the agents' steps. On a crowded host that mostly showed other programs and stolen time, and we wrongly concluded that only a higher priority could help.
+A calmer trace of 8 ranks had three recoveries of over 3 ms, all with one cause:
 
-- In three, an agent was ready to run but had no core for 0.9 to 3.8 ms: once behind a rank, and twice behind another program.
-- In two, 1.4 and 2.2 ms passed within one step of an agent that had a core. The hypervisor was stealing time, so we put it down to that.
-- In the other two no agent waited long for a core, and we read no further.
+1. A stopped agent goes to sleep, and a rank gets its core.
+2. A record wakes it 10 to 160 µs later, but it does not preempt that rank, probably because it has just had its share.
+3. A waiting rank lends its core only to an agent that is not marked as asleep. A rank that wakes the agent clears the mark, but the network cannot. So the agent waited for 1.6 to 3.9 ms, which is up to a whole spin.
 
-None that we read waited for a timer or for TCP. With a rank on every core, an agent must win one from a rank that pumps. At `bd9037a` the agents carry the flood, and so have their cores already.
-Only a higher priority or a core of its own would end that wait. The first needs privileges, and the second costs a rank. We could not trace the calm machine.
+**G.** During a stop, a waiting rank lends the agent's core whether or not the agent seems asleep. Outside a stop nothing changes.
+
+The method is that of the last section, on another such machine, which kept the cores waiting for under 1 s in each sitting. Each median is of three runs, with 27 to 34 recoveries, or 51 for `bd9037a`.
+
+| | medians | the longest of each run | the step |
+|---|---|---|---|
+| `bd9037a` | 0.97, 0.89, 0.87 | 1.7, 1.9, 1.5; 1.6, 1.7, 1.5; 1.5, 1.4, 1.7 | 166 to 172 |
+| D and E | 0.96, 0.87, 0.87 | 2.5, 2.8, 2.0; 1.2, 3.1, 3.1; 1.6, 1.2, 1.1 | 171 to 175 |
+| those and F | 0.79, 0.78, 0.75 | 2.1, 1.0, 1.0; 2.4, 1.2, 3.5; 1.3, 1.1, 3.5 | 172 to 176 |
+| **those and G** (`904861eb`) | 0.81, 0.77, 0.80 | 1.1, 1.5, 1.1; 1.3, 1.9, 1.4; 1.2, 1.2, 1.4 | 173 to 176 |
+| those, F and G | 0.80, 0.72, 0.71 | 1.5, 1.5, 1.6; 1.2, 1.2, 1.1; 1.5, 1.4, 1.0 | 172 to 176 |
+
+With G, 3.5 to 4.0% of the bytes were resent. With 8 ranks on 8 cores of a shared host, in four runs each, the median and the longest were 0.50 and 1.5 for `bd9037a`, 0.53 and 3.6 with D and E,
+0.48 and 1.6 with G too, and 0.45 and 2.4 with F as well. So F stays out.
+
+**A busy hypervisor may still make them longer.** In one such sitting of 8 ranks, the median was 2.0 before D and E and 2.5 with them, against `bd9037a`'s 0.56. G has not been measured there.

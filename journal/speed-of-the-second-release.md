@@ -77,7 +77,7 @@ That a computing rank serves its peers, and that lanes survive faults, is for th
 | the slowest 1% of steps are no longer than old's | | | met in all eleven medians, but not in 7 of the 55 turns | met in nine cases |
 
 The recoveries of up to 16 ms [are gone](draining-lanes.md). Every step now has a recovery, as with old, where 148cf19c had 7 to 13 in a run, and more bytes are resent. The step is 2% longer than old's.
-A later change [made the median level](draining-lanes.md#the-resets).
+Later changes [made the recoveries as short as old's](draining-lanes.md#what-the-slowest-waited-for).
 
 The case with lanes is the flood with `--steps 15 --warmup 2 --late-every 1 --late-ms 150`, and the other is the driver's `overflow`. Each cell has the step in ms, the number of recoveries, their median and longest in ms,
 and `bytes_resent` over `bytes_delivered`.
