@@ -91,45 +91,99 @@ A busy host favours us, so the first figure shows no gain over 0.94. **The aim o
 Streaming might reach it on that processor. But it lost 5% on one node there, and 4% on 8 cores of the Zen 5, and we had no second session to confirm the gain, so it was not kept.
 
 About 40% of the processor time is waiting, with both libraries, since an inner rank has four faces and a corner two. A waiting sender could write its face into such a rank's buffer.
-By the profile's costs that would gain some 7%. It was not built.
+By the profile's costs that would gain some 7%. We later tried the nearest thing that needs no new packet: a sender that is waiting copies its face into the inbox,
+although it has over 2 MiB to send. The switches are in 7558d3e6, c46e6d1a and 4be6016d. Each figure is one series, against Open MPI 4.
+
+| | 32 as 4, Zen 3 | 16 as 4, Zen 5 | 16 as 2 | 16 on one node | three faces of 1 MB for every rank, 16 as 2 |
+|---|---|---|---|---|---|
+| as it is | 0.96, 0.93 | 0.92, 0.97, 0.95 | 0.92, 0.93, 0.93, 0.95 | 1.01, 1.01, 0.99, 0.98 | 0.87, 0.83 |
+| a waiting sender copies | 0.91, 0.94 | 0.90, 0.95, 0.97 | 0.96, 1.04, 0.98, 0.96 | 1.09, 1.02, 1.06, 1.08 | 0.84, 0.80 |
+| only once all its own receives have matched | 0.96, 0.96 | | 0.95 | 1.01 | 0.87 |
+| the watcher stays off for 16 ms, not 2, while senders wait | 0.99, 0.97 | 0.92 | 0.93, 0.94 | | 0.85 |
+| no tags | 1.06, 1.00 | 0.98 | 0.93 | | |
+
+None was kept. The first gains 5% on one processor and loses 3% where the ranks have equal work, and the third would delay a computing rank's answers. **Even without tags the job stays under 1.1.**
 
 ## Where it stands
-Commit 86f4ab6b. Each program's own time in seconds, from whole runs in turn, on 8 cores of the Zen 5 while its others ran tests. Speed is the best peer's median over ours.
-Each peer had the first of its settings in `bench/driver`. NAS verified itself, and the other programs' answers agreed. Devito had a grid of 128³ and 1,000 steps. We have its mpi4py only for MPICH 5,
-with which SPECFEM2D dies of SIGFPE.
+Commit bd6817b2, which has [more connections](more-connections.md) and [quicker answers within a node](small-exchanges.md#a-second-pass). Each figure is a program's own time in seconds, from whole runs in three turns
+of alternating order on the Zen 5. No run of that sitting is left out. Speed is the best peer's median over ours. NAS verified itself, and the other programs' answers agreed within each turn.
+Devito had 1,000 steps on a grid of 128³, or 200³ with 32 ranks. We have its mpi4py only for MPICH 5, with which SPECFEM2D dies of SIGFPE.
+
+Each peer had the first of its settings in `bench/driver`. With 8 ranks taking turns, no other was more than 2% faster. That covered all of MPICH 4's and Open MPI 4's for LU, MG, CG and SPECFEM2D,
+all of MPICH 5's for MG and CG, and two or three for Devito. FT and Open MPI 5 had one whole run of each setting, which showed no better one beyond the noise. We did not search with 32 ranks.
+
+| 32 ranks as 4 nodes | Sluice | MPICH 4 | MPICH 5 | Open MPI 4 | Open MPI 5 | speed |
+|---|---|---|---|---|---|---|
+| LU, class A | 1.56, 1.45, 1.52 | 1.48, 1.40, 1.45 | 1.47, 1.44, 1.53 | 1.68, 1.64, 1.68 | 1.88, 1.85, 1.93 | 0.96 |
+| MG, B | 0.247, 0.250, 0.241 | 0.233, 0.251, 0.249 | 0.219, 0.267, 0.235 | 0.224, 0.236, 0.247 | 0.250, 0.248, 0.35 | 0.95 |
+| FT, B | 1.69, 1.74, 1.66 | 1.69, 1.72, 1.62 | 1.67, 1.71, 1.66 | 1.50, 1.59, 1.54 | 1.54, 1.87, 1.45 | 0.91 |
+| CG, B | 1.87, 1.89, 1.97 | 1.74, 1.60, 1.80 | 3.34, 1.86, 1.95 | 2.31, 1.83, 2.16 | 2.03, 2.08, 2.33 | 0.92 |
+| SPECFEM2D | 0.60, 0.58, 0.56 | 0.71, 0.68, 0.67 |  | 0.74, 0.68, 0.67 | 0.76, 0.75, 0.67 | 1.16 |
+| Devito basic | 1.47, 1.58, 1.74 |  | 1.71, 1.75, 1.73 |  |  | 1.09 |
+| Devito diag | 1.24, 1.31, 1.43 |  | 1.25, 1.30, 1.33 |  |  | 0.99 |
+| Devito full | 1.32, 1.56, 1.50 |  | 1.33, 1.31, 1.51 |  |  | 0.89 |
+| geometric mean | | | | | | **0.98** |
+
+Nothing else was meant to run then. An earlier sitting was given up, because other jobs shared four of the cores, and runs of one library differed up to tenfold.
+With 8 ranks the other cores ran builds and tests.
 
 | 8 ranks as 4 nodes | Sluice | MPICH 4 | MPICH 5 | Open MPI 4 | Open MPI 5 | speed |
 |---|---|---|---|---|---|---|
-| LU, class A | 3.53, 3.49, 3.48 | 3.46, 3.98, 3.40 | 3.53, 3.57, 3.56 | 4.35, 3.61, 3.81 | 4.24, 4.46, 3.86 | 0.99 |
-| MG, B | 0.61, 0.71, 0.60 | 0.68, 0.67, 0.57 | 0.62, 0.80, 0.59 | 0.60, 0.64, 0.58 | 0.69, 0.72, 0.60 | 0.98 |
-| CG, A | 0.139, 0.140, 0.130 | 0.129, 0.154, 0.116 | 0.134, 0.129, 0.125 | 0.134, 0.140, 0.124 | 0.150, 0.155, 0.140 | 0.92 |
-| FT, A | 0.45, 0.41, 0.40 | 0.38, 0.42, 0.37 | 0.44, 0.39, 0.40 | 0.97, 0.38, 0.54 | 0.52, 0.43, 0.36 | 0.93 |
-| SPECFEM2D | 1.86, 1.87, 1.75 | 1.85, 1.87, 1.70 |  | 1.87, 1.84, 1.72 | 1.98, 1.97, 1.63 | 0.99 |
-| Devito basic | 1.17, 1.28, 1.01 |  | 1.28, 1.18, 1.38 |  |  | 1.10 |
-| Devito diag | 1.06, 1.01, 0.90 |  | 1.16, 0.89, 0.87 |  |  | 0.88 |
-| Devito full | 1.05, 1.08, 0.98 |  | 1.14, 0.86, 0.91 |  |  | 0.86 |
-| geometric mean | | | | | | **0.95** |
+| LU, class A | 3.78, 3.76, 3.85 | 3.68, 3.81, 3.78 | 3.93, 3.79, 3.83 | 4.03, 3.78, 3.85 | 4.66, 3.72, 3.88 | 1.00 |
+| MG, B | 0.65, 0.67, 0.68 | 0.61, 0.64, 0.63 | 0.63, 0.64, 0.65 | 0.74, 0.66, 0.65 | 0.64, 0.65, 0.65 | 0.94 |
+| CG, A | 0.150, 0.140, 0.143 | 0.135, 0.126, 0.132 | 0.144, 0.132, 0.140 | 0.146, 0.133, 0.140 | 0.160, 0.157, 0.150 | 0.92 |
+| FT, A | 0.43, 0.44, 0.44 | 0.42, 0.42, 0.42 | 0.44, 0.44, 0.45 | 0.40, 0.41, 0.42 | 0.40, 0.41, 0.41 | 0.93 |
+| SPECFEM2D | 2.02, 2.09, 1.76 | 1.81, 2.06, 2.12 |  | 1.73, 2.04, 2.04 | 2.01, 1.67, 1.75 | 0.87 |
+| Devito basic | 1.08, 1.08, 1.12 |  | 1.20, 1.12, 1.35 |  |  | 1.11 |
+| Devito diag | 0.95, 0.91, 0.99 |  | 0.87, 0.90, 0.86 |  |  | 0.91 |
+| Devito full | 1.00, 0.92, 1.11 |  | 0.86, 0.85, 0.88 |  |  | 0.87 |
+| geometric mean | | | | | | **0.94** |
 
 | 8 ranks on one node | Sluice | MPICH 4 | MPICH 5 | Open MPI 4 | Open MPI 5 | speed |
 |---|---|---|---|---|---|---|
-| LU, class A | 2.91, 3.01, 3.51 | 3.08, 3.00, 3.07 | 3.19, 3.15, 3.18 | 3.43, 3.33, 3.34 | 3.37, 3.57, 3.76 | 1.02 |
-| MG, B | 0.68, 0.63, 0.70 | 0.70, 0.64, 0.60 | 0.70, 0.64, 0.61 | 0.65, 0.66, 0.60 | 0.61, 0.82, 0.62 | 0.91 |
-| CG, A | 0.104, 0.120, 0.103 | 0.113, 0.110, 0.116 | 0.122, 0.141, 0.129 | 0.136, 0.127, 0.148 | 0.140, 0.133, 0.120 | 1.08 |
-| FT, A | 0.38, 0.37, 0.37 | 0.36, 0.38, 0.37 | 0.41, 0.39, 0.42 | 0.37, 0.36, 0.35 | 0.35, 0.35, 0.36 | 0.95 |
-| SPECFEM2D | 1.28, 1.70, 1.51 | 1.50, 1.71, 1.72 |  | 1.68, 1.68, 2.16 | 1.55, 1.68, 2.14 | 1.11 |
-| Devito basic | 0.80, 0.72, 0.96 |  | 1.20, 1.03, 1.08 |  |  | 1.34 |
-| Devito diag | 0.74, 0.63, 0.96 |  | 0.87, 0.83, 0.84 |  |  | 1.15 |
-| Devito full | 0.87, 0.76, 1.16 |  | 0.86, 0.80, 0.85 |  |  | 0.97 |
-| geometric mean | | | | | | **1.06** |
+| LU, class A | 3.22, 3.30, 3.21 | 3.24, 3.30, 3.18 | 3.29, 3.34, 3.37 | 3.24, 3.27, 3.44 | 3.22, 3.29, 3.36 | 1.00 |
+| MG, B | 0.63, 0.70, 0.64 | 0.60, 0.68, 0.60 | 0.67, 0.77, 0.62 | 0.63, 0.74, 0.61 | 0.62, 0.72, 0.59 | 0.94 |
+| CG, A | 0.111, 0.110, 0.113 | 0.120, 0.117, 0.114 | 0.128, 0.132, 0.133 | 0.137, 0.157, 0.132 | 0.120, 0.126, 0.130 | 1.05 |
+| FT, A | 0.42, 0.40, 0.45 | 0.41, 0.40, 0.40 | 0.43, 0.43, 0.44 | 0.40, 0.39, 0.39 | 0.39, 0.44, 0.40 | 0.94 |
+| SPECFEM2D | 1.94, 1.61, 1.93 | 1.95, 1.55, 1.93 |  | 1.96, 1.58, 1.41 | 1.92, 1.86, 1.35 | 0.82 |
+| Devito basic | 0.82, 0.81, 0.73 |  | 1.17, 1.23, 1.03 |  |  | 1.45 |
+| Devito diag | 0.69, 0.81, 0.64 |  | 0.85, 0.92, 0.85 |  |  | 1.24 |
+| Devito full | 0.79, 1.01, 0.80 |  | 0.97, 0.83, 0.87 |  |  | 1.09 |
+| geometric mean | | | | | | **1.05** |
 
-**The aim is met on one node, and missed on four.** Taking turns within a run, Devito `full` has 0.92 to 0.94 there, and MG 0.91 to 0.93.
+**The aim is met on one node, and missed on four, with 8 ranks and with 32.** At 86f4ab6b the means for 8 ranks were 0.95 on four nodes and 1.06 on one, so these have not moved.
+SPECFEM2D had 0.99 and 1.11 then. Its time on 8 cores jumps by a fifth or more between runs, with every library.
 
-**We have no such table for 32 ranks,** since other work never left all the cores for long enough. These figures are from the first change alone, with the longer patience, by taking turns
-against MPICH 4 and Open MPI 4 in one session. They cover only a part of each run, so no answer was checked.
+## What stops each miss
+Here the jobs took turns within a run, which is steadier, but covers only a part of it, so no answer was checked. Devito's series were cut short after a few turns. "Before" is 10101d7a. The last two columns remove guarantees, and only locate costs (4be6016d).
+The last also has no copy of a push, no `SIOCOUTQ` or `TCP_QUICKACK`, and a patience of 2 ms. Speeds are against the better of MPICH 4 and Open MPI 4, or for Devito against MPICH 5.
 
-| 32 ranks as 4 nodes | LU, A | MG, B | CG, B | FT, B | SPECFEM2D |
-|---|---|---|---|---|---|
-| speed | 1.02 | 0.99 | 0.97 | 0.89; 1.05 against Open MPI later | 1.15 |
+| as 4 nodes | before | now | no tags | nor those other costs |
+|---|---|---|---|---|
+| LU, 32 ranks | 0.94 | 0.96 | 0.98 | |
+| MG, 32 | 0.96 | 0.94 | 0.95 | |
+| CG, 32 | 0.86 | 0.87 | 0.91 | |
+| FT, 32 | 0.89 | 0.93 | 0.94 | |
+| MG, 8 | 0.90 | 0.94 | 0.96 | 0.96 |
+| CG, 8 | 0.93, 0.97, 0.96 | 0.94, 0.97, 0.94 | 0.93, 0.95, 0.96 | 0.94, 0.96, 0.93 |
+| FT, 8, from four whole runs against Open MPI 4 | | 0.97 | 0.99 | |
+| SPECFEM2D, 8 | 0.98 | 0.98 | 0.98 | 0.98 |
+| Devito diag, 8 | | 0.98 | 1.06 | 1.07 |
+| Devito full, 8 | | 0.92 | 0.93 | 1.02 |
 
-Single whole runs of 86f4ab6b beside another job gave 1.30 for LU, 1.28 for FT and 1.81 for SPECFEM2D against MPICH, with right answers. They show only who suffers more from a rival.
-Open MPI 4 did not finish LU there, and Devito was not compared.
+**So a mean of 1.1 is out of reach even without those guarantees.** The slowest rank spends most of its time in the program and in the kernel's TCP, which are the same for every library.
+
+- **LU and Devito diag** pass 0.97 without the tags. **Devito full** does so only without the other costs too, which let a send return, bound a drain, and serve a neighbour.
+- **FT** pays for [the handshake of blocks over 256 KiB](more-connections.md#what-is-left). With 32 ranks it is level with both MPICHs, and only Open MPI is faster.
+- **CG** waits for each of its swaps before the next. A swap of 56 kB between nodes takes 43 µs against MPICH's 29. In its trace the tags and the copy lie in 8 to 10 µs outside the kernel.
+  Four system calls that MPICH does without take 3.5 µs, and the read takes 8 to 10, probably because it sends TCP's acknowledgement. Removing tags, copy and two of those calls did not help the whole program, so **this gap is only partly explained.**
+- **MG's** last 4 to 5% are **not explained.** It has them on one node too, so they are not in the path between machines.
+
+These trials also gained nothing beyond the noise:
+
+| Trial | Tried on |
+|---|---|
+| delayed acknowledgements on connections | CG, and swaps of 32 to 75 kB |
+| pushing only from 64 KiB | CG. Halos of 56 kB were 12% slower |
+| dialling after 128 KiB, not 1 MiB | FT and CG |
+| no `sched_yield` in a spin; no hurried ticks of the agent | the main job with halos of 2 KiB to 1 MiB |

@@ -120,3 +120,49 @@ It reads 15 sockets, at 7 to 9 µs each, and then checks a tag and copies twice,
 
 **NAS,** class A, 8 as 4, in turns of a few iterations: LU runs at 0.97 of the best of MPICH 4, MPICH 5 and Open MPI 4 (before 0.98, old 0.69). CG runs at 0.92 and 0.91 in two series (before 0.87 and 0.84).
 SPECFEM2D took 1.58, 1.89 and 1.86 s, which is 0.98 of the better of MPICH 4 and Open MPI 4 (before 0.99). It did not run under MPICH 5.
+
+## A second pass
+
+Traces of the system calls showed three more costs. The switches are in 7558d3e6 and 4be6016d.
+
+**A message within a node waited for the sockets.** In a job of several nodes a swap of 8 bytes between neighbours took 3.4 µs, against MPICH's 1.5. A round that has read packets now leaves the connections alone,
+seven times in eight, which gave 2.7. A rank whose last packet went to a neighbour also looks 64 times at its inbox before it polls any socket, and both together gave 1.6 (9efcd04b).
+
+**Helpers took a lane while its reader was sending.** That rank is back within microseconds, and then finds the lane claimed. Helpers now leave it alone for 32 to 64 sweeps (0302c6b2).
+The price is that a packet for a rank that really has gone to compute may wait some 50 µs longer for a helper.
+
+**A read in vain is not free.** It takes the socket's lock, and in the trace a read that met an arrival took 3 to 5 µs and not 1.2. So lanes are always polled first again, which undoes 17fa204d and removes its code.
+With only two ranks, a swap now takes about 5% longer.
+
+| 16 as 2, Zen 5 | ping-pong, both ways | twins | halo of 500 bytes | allreduce |
+|---|---|---|---|---|
+| neither | 23.1 | 17.8 | 23.2 | 29.8 |
+| a grace of 8 sweeps | 22.5 | 17.6 | 26.3 | 27.9 |
+| of 64 | 23.4 | 16.0 | 23.4 | 26.8 |
+| always polling | 23.2 | 17.9 | 26.9 | 29.7 |
+| that, and a grace of 64 | 23.4 | 16.6 | 21.5 | 24.8 |
+| MPICH 4 | 17.3 | 13.4 | 18.9 | 23.5 |
+
+What was built took that allreduce from 32.2 and 30.6 to 24.9 and 25.3. Helpers that sweep only at every 16th look of a long wait gained nothing steady.
+
+**With 32 ranks as 4 nodes on an idle Zen 3, only the first change shows.** Three series, in which "before" is 10101d7a:
+
+| | swap within a node | ping-pong, both ways | of 16 KiB | twins | halo of 500 bytes | allreduce |
+|---|---|---|---|---|---|---|
+| **bd6817b2** | 1.5, 1.5, 1.4 | 25.2, 32.5, 26.9 | 70, 70, 67 | 23.4, 24.1, 21.5 | 36.4, 33.3, 29.3 | 47.0, 45.6, 42.7 |
+| before | 2.9, 2.8, 2.6 | 25.7, 30.7, 25.9 | 86, 73, 66 | 23.1, 24.0, 23.3 | 30.6, 31.0, 28.7 | 46.9, 47.4, 43.8 |
+| old | 7.2, 2.6, 2.6 | 19.8, 25.0, 22.2 | 47, 59, 52 | 16.1, 17.4, 16.9 | 32.1, 26.4, 27.1 | 33.6, 35.3, 33.4 |
+| MPICH 4 | 1.6, 1.7, 1.4 | 15.9, 20.7, 19.2 | 28, 37, 33 | 18.2, 17.7, 17.3 | 22.2, 22.9, 20.6 | 42.0, 39.9, 36.6 |
+
+That halo may have lost 5%. **Both regressions against old remain,** at 1.2 to 1.5 times. MPICH, on TCP with no tags, does not reach old's twins either.
+On the Zen 5, one way of 16 KiB spends 9 µs in the write, 2.5 to 4.5 in the read, and about 4 in our tags and copies. Only UDP would shorten the first.
+
+The main job there, in µs a step, from three turns of `compare.py`:
+
+| | flood | mixed flood | light | defaults |
+|---|---|---|---|---|
+| bd6817b2 | 18,307; 19,791; 21,250 | 20,056; 20,584; 21,456 | 386, 410, 427 | 956, 978, 1,001 |
+| before | 20,438; 18,096; 19,150 | 20,601; 23,244; 21,829 | 392, 413, 408 | 978, 972, 1,008 |
+
+Taking turns within a run, the light job with halos of 2 KiB was 4 to 5% faster in all three series. With halos of 1 MiB it did not move. Nor did the light job as 16 nodes, which ran at only 0.7 to 0.85 of Open MPI's speed there.
+A flood of 32 ranks, taking turns on the Zen 5, had steps of 15.9 and 16.0 ms, against 15.8 twice before, and 15.9 and 15.5 without the two changes to lanes.

@@ -1,0 +1,31 @@
+# How many peers a rank connects to
+
+## The problem
+With 32 ranks as 4 nodes, NAS FT's alltoall has blocks of 512 KiB for 24 ranks on other nodes. A rank had only 12 connections each way, so half of them went
+as chunks on lanes, which copy each byte three more times. Such an alltoall ran at 0.7 of Open MPI's speed. Our earlier runs had 8 ranks, and never met the limit.
+
+## The trial
+Every turn fills new blocks and checks all that arrive. The jobs [took turns on the same cores](real-programs.md#method), and the switches are in 7558d3e6.
+Figures are speeds against Open MPI 4, in two series on a Zen 3 and one on a Zen 5.
+
+| | 32 as 4: blocks of 40 kB | 128 KiB | 512 KiB | 16 as 16: 40 kB | 128 KiB | 512 KiB |
+|---|---|---|---|---|---|---|
+| 12 connections | 0.73, 0.74 | 0.83, 0.83 | 0.68, 0.72 | 0.73 | 0.69 | 0.60 |
+| **one for every peer** | 0.92, 1.04 | 0.98, 0.96 | 0.81, 0.85 | 0.77 | 1.00 | 0.83 |
+| that, without tags, which only locates their cost | 1.02, 1.12 | 1.05, 1.01 | 0.88, 0.95 | 0.93 | 1.06 | 0.86 |
+| 12 connections, and two peers at a time | | | | 0.61 | 0.75 | 0.64 |
+| one for every peer, and two at a time | | | | 0.74 | 0.92 | 0.79 |
+| MPICH 4 | 1.16, 1.13 | 1.18, 1.01 | 0.87, 0.90 | 0.97 | 1.09 | 0.84 |
+
+## The choice
+The limit is now 26 (3974a1b7), which is the number of neighbours in a grid of three dimensions. An alltoall with more remote peers still sends the others' blocks as chunks.
+
+It costs a rank that has so many peers up to 28 more descriptors, 7 MiB, and the kernel's buffers for those sockets.
+
+Each connection may also [always have 32 KiB in flight](flight-limit.md), and a recovery waits for that. For 8 ranks that is now up to 6.5 MiB a machine and not 3, or 55 ms and not 25 at 1 Gbit/s.
+The chunks that it replaces were in flight too. **We did not measure a recovery during such an alltoall on a slow network.** On our 48 machines, whose round trips take 3 ms, recoveries had
+no slack. So the limit stays at 12 until one of the rank's connections has shown a round trip of 0.5 ms or less.
+
+## What is left
+A block of over 256 KiB needs a clear-to-send and a "fetched" frame. In a trace of blocks of 512 KiB, writing those took 5% of the time, and reading them and the frames' headers, with
+TCP's acknowledgements, 6 to 8%. Pushing several frames would save the first of them. It changes the protocol, and was not built.
