@@ -2,7 +2,7 @@
 
 **Problem.** With lanes, [a recovery took 1.46 ms at the median](speed-of-the-second-release.md#the-costs) against 0.84 at `bd9037a`, and one in six took 4 to 17 ms, all of it in the drain.
 
-**On a calm host they are now no longer than `bd9037a`'s:** [with 32 ranks](#what-the-slowest-waited-for) the median is 0.80 ms against 0.89, and the longest 1.9 for both.
+**On a calm host of its own, the flood's are now no longer than `bd9037a`'s:** [with 32 ranks](#what-the-slowest-waited-for) the median is 0.80 ms against 0.89, and the longest 1.9 for both.
 
 ## The cause
 
@@ -119,5 +119,6 @@ The method is that of the last section, on another such machine, which kept the 
 
 With G, 3.5 to 4.0% of the bytes were resent. With 8 ranks on 8 cores of a shared host, in four runs each, the median and the longest were 0.50 and 1.5 for `bd9037a`, 0.53 and 3.6 with D and E,
 0.48 and 1.6 with G too, and 0.45 and 2.4 with F as well. So F stays out.
+**With 16 ranks there, the final code still missed:** 0.61 and 3.1, against 0.52 and 2.5 for `bd9037a`, and 0.71 and 4.0 before D.
 
 **A busy hypervisor may still make them longer.** In one such sitting of 8 ranks, the median was 2.0 before D and E and 2.5 with them, against `bd9037a`'s 0.56. G has not been measured there.
