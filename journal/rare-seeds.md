@@ -50,8 +50,9 @@ No check was changed, and each rule has a unit test that fails without it. We fo
 | 149607863: a cut of 11.5 s is survived | See above. | Signs that last under a second do not keep dials from timing a fault, if answers were prompt both before and after it. |
 
 **The idle path.** The first rule alone cured 51382274. But of 6,251 seeds like it, drawn from 40 million, five had failed and still did: the job had simply needed the path later.
-So the 20 s now count from a missed keep-alive, if that leaves the message 10.9 s. For the sum to stay under 30 s, keep-alives come every 8 s and not 12, which costs an idle link
-2.5 more packets a minute each way. And a healthy job can now fail if three short faults leave such a path no contact for 28 s.
+In dd810c93 the 20 s counted from a missed keep-alive, if that left the message 10.9 s, and keep-alives came every 8 s and not 12. That cured those seeds, **but we took it out again.**
+On real processes it ended 2 of 16 healthy jobs in which such a path was cut for 9.3 s, sound for 0.7 s, and then cut for 15.2 s by two short faults. The keep-alive that the first cut had lost
+waited for TCP's back-off, so nothing tried the path in the gap. Losing a healthy job is worse than a late error, so [the limits](../docs/limits.md#failure) keep their row, and about one seed in eight million still fails.
 We did not make a missed keep-alive fatal by itself. That would end jobs that never need the path, and every idle link would have to ping a paused machine.
 
 **A rule that lost.** Disregarding a lone sign whenever the answer after the cut was prompt ended a healthy job, in 1 of 19,614 seeds with congestion, no UDP and a fault of 9.5 s (64379628).

@@ -57,9 +57,7 @@ void Link::check_invariants() const {
 
 void Link::advance(Time now) {
   if (state_ == kClosed) return;
-  const Time keep_alive_due = expects_keep_alives() ? health_.keep_alive_due() : kNever;
   health_.await(awaits(), stream_.watch(), now);
-  if (now - kMoment > keep_alive_due) health_.on_keep_alive_missed(keep_alive_due, now);
   if (now >= probe_due()) probe(now);
   health_.advance(now);
   judge(now);
@@ -99,11 +97,6 @@ Awaits Link::awaits() const {
   if (!stream_.is_delivered()) return Awaits::kReceipts;
   const bool is_watched = stream_.watch() == LinkWatch::kAlways || health_.is_judging();
   return is_watched ? Awaits::kHeartbeats : Awaits::kKeepAlives;
-}
-
-// If it has no connection, it makes one when the next is due.
-bool Link::expects_keep_alives() const {
-  return stream_.connection() || (state_ == kDisconnected && need_ == Need::kForGood);
 }
 
 // Opening and resting.
@@ -265,7 +258,7 @@ Time Link::connection_wanted_from() const {
     return pinger_.is_late_but_answered() ? std::max(usual, health_.suspect_from()) : usual;
   }
   // An idle link may have been closed by a peer that rests, or has finished.
-  return state_ == kDisconnected && health_.is_idle() ? health_.keep_alive_due() : Time::min();
+  return state_ == kDisconnected && health_.is_idle() ? health_.doubt_from() : Time::min();
 }
 
 Time Link::dial_due() const {

@@ -86,7 +86,6 @@ class Link {
   void check_invariants() const;
 
   Awaits awaits() const;
-  bool expects_keep_alives() const;
   void look_back(Time now);
   bool on_receipt(Receipt receipt, Time now);
   void on_answer(Receipt receipt, Answer answer, Time now);

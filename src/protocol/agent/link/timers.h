@@ -12,8 +12,7 @@ using namespace std::chrono_literals;
 // A packet costs far more than the memory that it would free, so acknowledgements wait for a ride.
 inline constexpr Duration kAcknowledgeAfter = 200ms;
 // Some networks forget a path that is not used for half a minute, and are slow to find it again.
-// And a silence's deadline may count from a missed one, so the two must fit into P6's 30 s.
-inline constexpr Duration kKeepAliveInterval = 8s;
+inline constexpr Duration kKeepAliveInterval = 12s;
 // Frames that are sent after hearing nothing for so long say so. The end that still hears must see
 // a one-way cut of 11.5 s as a silence of over 10.9 s.
 inline constexpr Duration kDeafAfter = 400ms;

@@ -24,15 +24,6 @@ void Health::await(Awaits what, LinkWatch watch, Time now) {
   round_trip_.expire(now);
 }
 
-// A path that nobody needs may stay cut. But a short fault elsewhere may be all that has kept it
-// idle, so the deadline counts from that keep-alive, if this leaves room for one more such fault.
-void Health::on_keep_alive_missed(Time due, Time now) {
-  if (is_idle() || context_.congestion.was_lately(now)) return;
-  if (due + context_.config.silence_limit.deadline() < now + context_.silence_limit()) return;
-  SLUICE_MARK("link: it was needed after a missed keep-alive");
-  last_proof_ = due - kProofHolds;
-}
-
 // The connection.
 
 void Health::on_new_connection(Time now) {

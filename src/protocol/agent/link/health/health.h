@@ -44,9 +44,6 @@ class Health {
       : context_(context), hindsight_(context), round_trip_(context.congestion) {}
 
   void await(Awaits what, LinkWatch watch, Time now);
-  // The peer's, on an idle link; or kNever.
-  Time keep_alive_due() const { return is_idle() ? waiting_since_ + kKeepAliveInterval : kNever; }
-  void on_keep_alive_missed(Time due, Time now);
   void on_new_connection(Time now);
   // Bytes may hide a frame if they prove nothing themselves, but one that does may be behind them.
   void on_bytes(bool end_a_frame, bool may_hide_a_frame, Time now);

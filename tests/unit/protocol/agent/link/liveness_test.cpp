@@ -328,20 +328,6 @@ TEST(LinkLiveness, AnOldFrameDoesNotClearASuspect) {
   EXPECT_EQ(network.a->records.losses.size(), 1u);
 }
 
-// A short fault elsewhere has held the job up for the first 11 s.
-TEST(LinkLiveness, ACutOfAnIdlePathIsFatalWithinThirtySecondsOfItsStart) {
-  for (const Fault cut : {Fault::kCutBoth, Fault::kCutWithReset}) {
-    FakeNetwork network;
-    network.open_both(LinkWatch::kWhileInUse);
-    network.run(10ms);
-    set_fault(network, cut, true);
-    network.run(11s);
-    network.a->send(100);
-    network.run(18s);
-    EXPECT_EQ(network.a->records.losses.size(), 1u);
-  }
-}
-
 TEST(LinkLiveness, APathThatWasCutWhileNobodyNeededItStillHasTimeForAShortFault) {
   for (Duration idle = 8s; idle < 22s; idle += 1s) {
     FakeNetwork network;
