@@ -580,7 +580,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | LK1 | `launch.nested` failed under ASan when [the leak checker crashed](bugs/leak-checker-crashes-at-exit.md). Every sanitized program now has `intercept_tls_get_addr=0`, and leak checking stays on. Open MPI's `mpirun` gets the same `TMPDIR` by its absolute name. No assertion has changed | |
 | LK2 | `test_a_stopped_agent_ends_though_the_launcher_has_killed_its_ranks` has lost its mark of an open bug, [which is fixed](bugs/stopped-agent-outlives-its-ranks.md). Its body is the same | |
 | PC1 | `skipped_large_start` now runs its case three times, and `test_different_orders` begins with one more set of large collectives. Neither had failed. A communicator's first four persistent collectives [draw no ticket](survey-fourth-pass.md#persistent-collectives), so the first would no longer have met its case | Only additions: no check or limit has changed. The third run draws tickets, as the only one did. |
-| LN2 | The unit test `ACutOfAnIdlePathIsFatalWithinThirtySecondsOfItsStart` came with dd810c93 and went with [its rule](rare-seeds.md#the-second-search), as did a higher count of keep-alives in `AnIdleLinkHoldsNoBuffersAndOnlyKeepsItsPathWarm`. The first four lines of `OldFramesDoNotKeepAStartingLinkFromAskingBetweenCuts` became a function, unchanged | |
+| KA1 | The unit test `ACutOfAnIdlePathIsFatalWithinThirtySecondsOfItsStart` came with dd810c93 and went with [its rule](rare-seeds.md#the-second-search), as did a higher count of keep-alives in `AnIdleLinkHoldsNoBuffersAndOnlyKeepsItsPathWarm`. The first four lines of `OldFramesDoNotKeepAStartingLinkFromAskingBetweenCuts` became a function, unchanged | |
 | FE2 | In `lane_keeper_test.cpp` the fake sockets now count resets and always claim bytes in flight, and a host of `TestCluster` can tell a test of its stops. Two new cases need that. The old cases send nothing on their lanes, and are unchanged | |
 | MC1 | A rank may now have [26 connections each way](more-connections.md), and not 12. `e2e.footprint.threads_and_descriptors` failed at 35 descriptors, as it had to. Its large job's limit goes from 33 to 57, which is the new 52 and the documented 5, and it runs 28 ranks in place of 16, so that they still use up their connections. `connections_are_bounded_and_follow_the_traffic` allows 52 sockets for 24, and likewise keeps two more peers than fit | |
 | MC2 | `writers_wait_for_room_on_a_machine_with_over_64_ranks` hung once on a loaded host, with ranks 0 to 2 in round 6 and the next ranks in round 7. The filler stopped rank 0 after 20 ms, whether or not that had ended the last round's broadcast. The waiter, which alone continues it, was still waiting for that end. The filler now waits for it too. Rounds, pauses and the limit are the same | |
