@@ -147,6 +147,8 @@ A congested link must ask every 5.5 s for a proof of life. So the floor for the 
 
 The limit is now six standard deviations away. The price is that a congested link without UDP asks up to 2.5 s later.
 
+The test's three siblings made 16 to 22 dials with lanes, in one run each. Of the tests with the least room, the cut of 11.5 s passed 18 of 18 runs, that of 9.5 s 9 of 9, and the loss of long packets 9 of 9.
+
 **Another waste** showed in the simulator. Every prompt pong brought a dial forward, even if the last dial had left after that ping. With a round trip of 0.25 s
 that made 13 dials in 0.16 s. Now only a ping that has overtaken the dial does so.
 

@@ -78,7 +78,7 @@ then waits 3 s for the reason, or up to 10.9 s under congestion. A lost link sti
 | connected | carries frames | it has waited in vain |
 | in doubt | pings every 10 ms, or 50 ms under congestion, at most 200 times a second for all links, and soon dials too | it hears, or gets an answer |
 | stuck | dials, and keeps the old connection meanwhile | either connection moves |
-| disconnected | dials every 250 ms, or if it is idle after 8 s | it has a connection |
+| disconnected | dials every 250 ms, or if it is idle after 15 s | it has a connection |
 | resting | has closed its connection, 300 ms after it was released | it has one again, for a record at either end |
 
 ## While a job starts
@@ -107,7 +107,7 @@ the same way, but has no deadline, because its traffic goes through a relay unti
 
 Each end opens a connection with an empty frame, from which the other learns where to go on. A frame that was cut short is
 sent without the bytes that the receiver has kept, and its new tag covers those too. An acknowledgement rides on the next frame, or
-goes alone after 200 ms or 384 KiB. An idle link sends an empty frame every 8 s, so that the network does not forget its path.
+goes alone after 200 ms or 384 KiB. An idle link sends an empty frame every 12 s, so that the network does not forget its path.
 
 A link needs one descriptor, up to six more while it dials, and six while it probes. Once unfinished handshakes have a quarter of the
 agent's descriptors, each new dial replaces its link's older ones. All links share one UDP socket.

@@ -53,6 +53,7 @@ No check was changed, and each rule has a unit test that fails without it. We fo
 In dd810c93 the 20 s counted from a missed keep-alive, if that left the message 10.9 s, and keep-alives came every 8 s and not 12. That cured those seeds, **but we took it out again.**
 On real processes it ended 2 of 16 healthy jobs in which such a path was cut for 9.3 s, sound for 0.7 s, and then cut for 15.2 s by two short faults. The keep-alive that the first cut had lost
 waited for TCP's back-off, so nothing tried the path in the gap. Losing a healthy job is worse than a late error, so [the limits](../docs/limits.md#failure) keep their row, and about one seed in eight million still fails.
+At 2ac3aca9, 79865073, 87616773 and 92787943 do. The simulator draws no such chain of three faults, so it had passed the rule. It might be safe if an idle link pinged once a keep-alive is late, which was not tried.
 We did not make a missed keep-alive fatal by itself. That would end jobs that never need the path, and every idle link would have to ping a paused machine.
 
 **A rule that lost.** Disregarding a lone sign whenever the answer after the cut was prompt ended a healthy job, in 1 of 19,614 seeds with congestion, no UDP and a fault of 9.5 s (64379628).
@@ -60,6 +61,8 @@ There the congestion had ended during the cut. Hence the prompt answer before it
 
 **Seed 98785219 still fails,** one in 100 million, and there the checker is wrong. No link uses the pair that is cut, and the job ends well after 59 s, because it drew a tiny limit on large messages in flight.
 The checker gives a job 30 s after such a cut to end or fail.
+
+**What was run.** None of these seeds failed, all from 60000000 up: 778,030 of any kind, 89,369 with congestion, and 43,737 with the mixes of faults above. They ran while the rule of the missed keep-alive was still in.
 
 ## The cost of a seed
 
