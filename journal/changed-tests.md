@@ -576,11 +576,13 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | DL1 | The fake wire and sockets of `stand_in_test.cpp` moved to `quiet_lanes.h`, which the new `lane_keeper_test.cpp` shares. It had not failed, and no case or check has changed | **As strict.** The fakes give the same answers, with the same limits. |
 | LT3 | `ranks_that_are_stopped_in_a_lane_hold_up_no_other` failed at 13b486bd, with all steps in time but 1 lane closed, where it demands over 10 as proof that it has met its case. Two runs to look into it passed. As in LT1, no stopped rank sent on the pair's lane any more, since two machines now have [a lane for each rank](small-exchanges.md). The job now has six more machines of one idle rank, which brings back four lanes, and `mpiexec` starts it for the uneven layout. Two runs closed 132 and 156. Limits, pauses, seed and checks are the same. The old layout stays as a second test, without that proof | **As strict.** The layout was changed after a failure, but the old one no longer met its case, and its proof said so. The same eight ranks are stopped for the same times, and over 10 lanes must still close. The old layout keeps all its other checks. It passed when we ran it, beside the CI. Hosts with 10 to 15 cores run only the second test. |
 | RV4 | A simulated rank now polls a lane's socket by its level, and looks up to 48 times in a spin, since [real ones do](small-exchanges.md). The simulator's heap of events and its filling of payloads became cheaper. No check has changed | The review added this row. **As strict.** The model follows the product, and the agent still gets each arrival only once. The heap keeps its order, and the payloads their bytes. But a spin draws more numbers, so a kept seed with lanes may take another course. The simulator has no peeking, no halos that are left in sockets, and no chain of wake-ups, so only real processes test those. |
-| FE1 | The planted bug `overflowed_machine_excused` follows a variable's new name, since [a freeze no longer excuses a cut](bugs/freeze-excuses-a-cut.md). It drops the same condition, and must draw the same complaint | |
-| LK1 | `launch.nested` failed under ASan when [the leak checker crashed](bugs/leak-checker-crashes-at-exit.md). Every sanitized program now has `intercept_tls_get_addr=0`, and leak checking stays on. Open MPI's `mpirun` gets the same `TMPDIR` by its absolute name. No assertion has changed | |
-| LK2 | `test_a_stopped_agent_ends_though_the_launcher_has_killed_its_ranks` has lost its mark of an open bug, [which is fixed](bugs/stopped-agent-outlives-its-ranks.md). Its body is the same | |
-| PC1 | `skipped_large_start` now runs its case three times, and `test_different_orders` begins with one more set of large collectives. Neither had failed. A communicator's first four persistent collectives [draw no ticket](survey-fourth-pass.md#persistent-collectives), so the first would no longer have met its case | Only additions: no check or limit has changed. The third run draws tickets, as the only one did. |
-| KA1 | The unit test `ACutOfAnIdlePathIsFatalWithinThirtySecondsOfItsStart` came with dd810c93 and went with [its rule](rare-seeds.md#the-second-search), as did a higher count of keep-alives in `AnIdleLinkHoldsNoBuffersAndOnlyKeepsItsPathWarm`. The first four lines of `OldFramesDoNotKeepAStartingLinkFromAskingBetweenCuts` became a function, unchanged | |
-| FE2 | In `lane_keeper_test.cpp` the fake sockets now count resets and always claim bytes in flight, and a host of `TestCluster` can tell a test of its stops. Two new cases need that. The old cases send nothing on their lanes, and are unchanged | |
-| MC1 | A rank may now have [26 connections each way](more-connections.md), and not 12. `e2e.footprint.threads_and_descriptors` failed at 35 descriptors, as it had to. Its large job's limit goes from 33 to 57, which is the new 52 and the documented 5, and it runs 28 ranks in place of 16, so that they still use up their connections. `connections_are_bounded_and_follow_the_traffic` allows 52 sockets for 24, and likewise keeps two more peers than fit | |
-| MC2 | `writers_wait_for_room_on_a_machine_with_over_64_ranks` hung once on a loaded host, with ranks 0 to 2 in round 6 and the next ranks in round 7. The filler stopped rank 0 after 20 ms, whether or not that had ended the last round's broadcast. The waiter, which alone continues it, was still waiting for that end. The filler now waits for it too. Rounds, pauses and the limit are the same | |
+| FE1 | The planted bug `overflowed_machine_excused` follows a variable's new name, since [a freeze no longer excuses a cut](bugs/freeze-excuses-a-cut.md). It drops the same condition, and must draw the same complaint | **As strict.** Only the name differs. |
+| LK1 | `launch.nested` failed under ASan when [the leak checker crashed](bugs/leak-checker-crashes-at-exit.md). Every sanitized program now has `intercept_tls_get_addr=0`, and leak checking stays on. Open MPI's `mpirun` gets the same `TMPDIR` by its absolute name. No assertion has changed | **As strict.** The crash was the sanitizer's. The option can only leave memory unscanned, which would report more leaks and not fewer, and `isolation.leak_check_fails` shows that a leak is found. |
+| LK2 | `test_a_stopped_agent_ends_though_the_launcher_has_killed_its_ranks` has lost its mark of an open bug, [which is fixed](bugs/stopped-agent-outlives-its-ranks.md). Its body is the same | **Stricter.** It must now pass. |
+| PC1 | `skipped_large_start` now runs its case three times, and `test_different_orders` begins with one more set of large collectives. Neither had failed. A communicator's first four persistent collectives [draw no ticket](survey-fourth-pass.md#persistent-collectives), so the first would no longer have met its case | **As strict.** No check or limit has changed. The third run draws tickets, as the only one did, and the test of 48 large ones keeps its bound on memory. |
+| KA1 | The unit test `ACutOfAnIdlePathIsFatalWithinThirtySecondsOfItsStart` came with dd810c93 and went with [its rule](rare-seeds.md#the-second-search), as did a higher count of keep-alives in `AnIdleLinkHoldsNoBuffersAndOnlyKeepsItsPathWarm`. The first four lines of `OldFramesDoNotKeepAStartingLinkFromAskingBetweenCuts` became a function, unchanged | **As strict as before that commit,** whose promise has been withdrawn with its rule. The limits again say that such an error can take over 30 s. The rule [ended healthy jobs](promises-checked.md#the-check-after-the-last-fixes). |
+| FE2 | In `lane_keeper_test.cpp` the fake sockets now count resets and always claim bytes in flight, and a host of `TestCluster` can tell a test of its stops. Two new cases need that. The old cases send nothing on their lanes, and are unchanged | **As strict.** A lane is asked about bytes in flight only if it has sent some that are unacknowledged. |
+| MC1 | A rank may now have [26 connections each way](more-connections.md), and not 12. `e2e.footprint.threads_and_descriptors` failed at 35 descriptors, as it had to. Its large job's limit goes from 33 to 57, which is the new 52 and the documented 5, and it runs 28 ranks in place of 16, so that they still use up their connections. `connections_are_bounded_and_follow_the_traffic` allows 52 sockets for 24, and likewise keeps two more peers than fit | **As strict against a bound that is higher,** as the changelog says. The large job has no slack where it had four descriptors, and each rank must still get 16 MiB directly. The first form also loosened the job of three ranks, which has its 33 again. |
+| MC2 | `writers_wait_for_room_on_a_machine_with_over_64_ranks` hung once on a loaded host, with ranks 0 to 2 in round 6 and the next ranks in round 7. The filler stopped rank 0 after 20 ms, whether or not that had ended the last round's broadcast. The waiter, which alone continues it, was still waiting for that end. The filler now waits for it too. Rounds, pauses and the limit are the same | **As strict.** The test deadlocked itself, outside MPI. The new wait comes before the inbox is filled and makes no call, so it can hide no lost wake-up. |
+| MC3 | `AHelperLeavesALaneToTheRankThatIsWatchingIt` demanded that a helper take a lane as soon as its reader's wait ends. It now demands that it does not, and that it does within 64 sweeps | **As strict against the new rule.** Both sides of it are exact. |
+| MC4 | A simulated rank no longer draws whether it reads a lane without a poll, since real ones never do | **As strict.** No check has changed, and a seed draws the same faults. But seeds with lanes take another course, and we did not try whether those that tests name would still fail without their fixes. |
