@@ -262,3 +262,36 @@ and all results were right. That is [the known limit](bugs/exit-codes-differ-at-
 **The check's own mistakes.** Three of the small programs first complained wrongly, and were corrected: one went on after a job-fatal error, one left messages unreceived, and one overran its own array.
 
 **Not checked here:** more than 8 lanes between two machines, since the check had only 16 cores; the fuzzers and sanitizers, which the CI runs; C3 for threads, and W3; a real GPU; restarts under Slurm; and more than one host.
+
+## The check after the last fixes
+
+This was made on `2ac3aca9` by a model that wrote none of the code, with the promises and the method of the two sections above. No failure was rerun to make it pass.
+About 45 jobs at a time shared 28 cores. **Every recorded job kept every promise.**
+
+| Check | Result |
+|---|---|
+| 129 recorded jobs with chosen faults, and 24 doctored records | All kept their promises, with 252 faults, 2,053,060 messages and 5,171 recoveries. Every doctored record was rejected. The latest error came after 29.0 s, with a cut and five pauses |
+| 1,000 with random faults (seeds 3000000 to 3000999) | All kept them, with 2,711 faults, 11,779,938 messages and 44,672 recoveries. The latest error came after 25.5 s |
+| 200 with the wider client (seeds 3004000 to 3004199) | All kept them, with 575 faults and 10,503 recoveries. They checked 76,959 rows for L2, 409,539 results for C1, 271,149 for W1 and 102,207 for G1 |
+| Lanes in those jobs, for L1 | 969 of the 1,329 reported packets on lanes, 10.0 million in all |
+| 100 with `--restarts 3 --spares 2` (seeds 3005000 to 3005099) | All kept R1 and R2, with 146 faults and 176 attempts |
+
+**What is new since `10101d7a`** was also tried with small programs. N1 and N2 ran on `2ac3aca9`, and the others shortly before it.
+
+| Id | Promise | Trial | Result |
+|---|---|---|---|
+| N1 | [A poll without the lock](vain-polls.md) misses no message and no failure, and is no deadlock. | 430,397 messages of up to 5 MiB, completed only by tests and probes, with up to three threads and pools of 16 KiB. A rank was killed or stopped while others polled | All were right. The errors came after 0.01 and 10.9 s. Polling for 25 s drew no notice, and a deadlock after polling did |
+| N2 | A communicator's first four persistent collectives [run beside all others](../docs/collectives.md#bounds), started in any order. | 42,149 results of eight calls. Each rank started up to nine in an order of its own, among blocking and nonblocking ones | Kept |
+| N3 | A machine that was cut off [counts in a recovery's time](../docs/protocol.md#timing-a-recovery), even if it was also frozen, and is blamed. | 32 cuts of 3 s, of the collector's machine or another; 24 had a pause in them or at their end | Kept |
+| N4 | Under another launcher, a stopped agent ends once its ranks have been killed. | Once each under MPICH's `mpiexec` and Open MPI's `mpirun` | It had gone when the launcher returned |
+| N5 | A rank has [up to 52 connections](../docs/large-messages.md#connections), and does without those that it has no descriptors for. | Alltoalls of 30 and 54 ranks, with 64 to 1,024 open files allowed | All were right. At 64 the program was left none, as the changelog warns |
+| N6 | A lane that is left to a rank that has gone away is only delay. | The tokens, halos and synchronous sends of the section above | No wake-up was lost. Where no rank was stopped, the slowest hop took 36 ms |
+| N7 | Short faults end no job unless they leave two machines [no contact for 20 s](../docs/limits.md#failure). | 16 jobs with three cuts while a rank computed | **Two failed** |
+
+**The one find.** `dd810c93` counted an idle path's 20 s from a missed keep-alive. We cut such a path for 9.3 s, healed it for 0.7 s, and then cut it for 15.2 or 17.2 s with two overlapping faults.
+Two healthy jobs ended with "machine 2 was silent for 23.0 s". None of six did at `10101d7a`. Our reading is that the keep-alive waited for TCP to resend it, so that nothing asked in the gap.
+`2ac3aca9` took the rule out, and 18 of 18 such jobs then finished. With a rate of one in eight that alone would prove little, but the rule's code is gone. The price is the late error of seed 51382274's kind, which the limits name.
+
+**The check's own mistakes.** In two first trials of N3 no recovery met the cut, so they are not counted.
+
+**Not checked here:** the notice of a long wait for Slurm, and anything else under Slurm; the memory of 52 connections; the fuzzers and sanitizers, which the CI runs; a real GPU; and more than one host.
