@@ -1,14 +1,14 @@
 # The speed of the second release
 
-The aim was twice the best peer's speed on the flood, and a lead in every other case. This entry measures the final code, a8a9447f ("new"), against the first
+The aim was twice the best peer's speed on the flood, and a lead in every other case. This entry measures the final code, 2ac3aca9 ("new"), against the first
 release (bd9037a, "old"), four peers, `bench/floor` and the first version (fbaa7b9). It was measured by a model that wrote none of the code.
 
-**The flood runs at 2.15 times the best peer's speed, level with the floor. Five of the eleven cases meet their targets, but two of those five miss in most turns.** Two cases are slower than the best peer,
-and one of those is slower than old. Recoveries are longer than old's. The main job shows no gain since [the earlier sitting](#the-earlier-sitting).
+**The flood runs at 2.19 times the best peer's speed, and at 1.95 to 2.15 in single turns. Five of the eleven cases meet their targets.** Two cases are clearly slower than the best peer,
+and one of those is slower than old. Recoveries with lanes are now shorter than old's. The main job shows no gain over [two earlier sittings](#the-three-sittings), and only three cases met their targets in all three.
 
 ## Method
 
-A virtual machine with 32 cores of an AMD EPYC and 128 GiB ran nothing else, and played all nodes on loopback. In a *turn* each library runs each case once, on the same new seed, as in
+A virtual machine with 32 cores of an AMD EPYC (Zen 3: family 25, model 1) and 128 GiB ran nothing else, and played all nodes on loopback. In a *turn* each library runs each case once, on the same new seed, as in
 
 ```
 bench/driver/compare.py --baseline OLD/build --libraries sluice,floor,mpich,mpich5,openmpi,openmpi5 --quick --brief CASE
@@ -17,8 +17,7 @@ bench/driver/compare.py --baseline OLD/build --libraries sluice,floor,mpich,mpic
 A throw-away script called the driver's `measure()` in that way, so that it could choose the peers' settings for the floods. There were five turns, and no run is left out.
 Sluice had its default settings. The program checks every answer, and all digests agreed.
 
-**The host was not steady.** The turns took 357, 312, 280, 284 and 361 s. It kept the cores waiting for 157 s in all in the first, and for 1 to 4 s in each of the others.
-Most of the fifth was slow too, for every library, and we do not know why.
+The turns took 305, 281, 281, 279 and 276 s. The host kept the cores waiting for 34 s in all in the first, which is slower for most libraries, and for 1 to 2 s in each of the others.
 
 **The rule was fixed before the run:** the best peer's median step over Sluice's median step. Each setting of a peer counts as a peer of its own. A turn's ratio is against the fastest peer of that turn.
 
@@ -32,26 +31,25 @@ Above 1, Sluice is faster, except in the last column.
 
 | Case | against old | best peer | against it | in each turn | target | verdict | its step over the floor's |
 |---|---|---|---|---|---|---|---|
-| `main-32-flood` | 2.25 | MPICH 4 | **2.15** | 2.24, 2.06, 1.92, 2.31, 2.04 | 2.00 | met | 1.00 |
-| `main-32-flood-mixed` | 1.94 | MPICH 4 | **1.59** | 1.64, 1.46, 2.09, 1.66, 1.43 | 1.70 | missed | 1.26 |
-| `main-32-defaults` | 1.14 | MPICH 4 | **1.08** | 0.81, 1.00, 1.16, 1.13, 1.05 | 1.10 | missed | 1.10 |
-| `main-32-burst` | 1.74 | MPICH 4 | **1.52** | 1.52, 1.50, 1.17, 1.19, 1.24 | 1.35 | met | 1.36 |
-| `main-32-small-halos` | 1.14 | Open MPI 4 | **1.26** | 0.92, 1.26, 1.17, 1.34, 1.58 | 1.35 | missed | 1.24 |
-| `main-32-48k-halos` | 2.21 | Open MPI 4 | **1.32** | 1.43, 1.08, 1.33, 0.97, 1.09 | 1.10 | met | 1.05 |
-| `main-32-128k-halos` | 1.54 | MPICH 4 | **1.19** | 0.88, 1.19, 1.19, 1.31, 0.89 | 1.10 | met |  |
-| `main-32-large-halos` | 1.12 | Open MPI 4 | **0.85** | 0.60, 1.02, 0.89, 0.93, 0.77 | 1.10 | missed |  |
-| `main-32-busy-defaults` | 2.83 | MPICH 5 | **1.86** | 2.00, 1.76, 1.74, 1.91, 1.69 | 1.00 | met |  |
-| `main-16-tcp` | 0.96 | Open MPI 4 | **0.91** | 0.75, 0.93, 0.94, 0.88, 1.17 | 1.00 | missed | 1.01 |
-| `main-512` | 1.01 | Open MPI 4 | **1.31** | 0.90, 1.25, 1.29, 1.16, 1.15 | 1.50 | missed |  |
+| `main-32-flood` | 2.22 | MPICH 4 | **2.19** | 1.96, 2.06, 1.95, 2.15, 2.07 | 2.00 | met | 1.10 |
+| `main-32-flood-mixed` | 1.87 | MPICH 4 | **1.63** | 1.61, 1.55, 1.55, 2.12, 1.70 | 1.70 | missed | 1.31 |
+| `main-32-defaults` | 1.09 | MPICH 4 | **1.12** | 1.14, 1.14, 1.12, 1.11, 1.09 | 1.10 | met | 1.09 |
+| `main-32-burst` | 1.68 | MPICH 4 | **1.37** | 1.37, 1.37, 1.13, 1.37, 1.36 | 1.35 | met | 1.35 |
+| `main-32-small-halos` | 1.42 | MPICH 4 | **1.33** | 1.25, 1.25, 1.33, 1.26, 1.24 | 1.35 | missed | 1.08 |
+| `main-32-48k-halos` | 1.62 | MPICH 4 | **0.99** | 1.21, 0.98, 1.12, 0.99, 1.18 | 1.10 | missed | 1.21 |
+| `main-32-128k-halos` | 1.77 | MPICH 4 | **1.31** | 1.30, 1.36, 1.23, 1.15, 1.34 | 1.10 | met |  |
+| `main-32-large-halos` | 1.08 | Open MPI 4 | **0.85** | 0.96, 0.93, 0.90, 0.81, 0.81 | 1.10 | missed |  |
+| `main-32-busy-defaults` | 2.76 | MPICH 5 | **1.93** | 1.80, 2.10, 1.85, 2.14, 1.81 | 1.00 | met |  |
+| `main-16-tcp` | 0.96 | MPICH 4 | **0.90** | 0.87, 0.91, 0.89, 0.90, 0.91 | 1.00 | missed | 1.00 |
+| `main-512` | 1.03 | Open MPI 4 | **1.22** | 1.25, 1.27, 1.24, 1.13, 1.22 | 1.50 | missed |  |
 
-- **The flood's lead has little slack.** One turn is under 2, and the median of the turns is 2.06. Sluice's step ranged from 16.1 to 21.6 ms, and from 21.6 to 26.0 in three later runs with no peer beside them.
-- **The bursts are met only by the rule.** Three turns are under the target, among them the two calmest, and the median of the turns is 1.24. MPICH's slow turns make the 1.52, so it is no gain over the earlier 1.23.
-- **So are halos of 48 KiB,** where the median of the turns is 1.09. That median changes no other verdict.
-- The light job (`small-halos`) was met only by the rule in the earlier sitting, and is now missed. The medians of its turns are 1.28 then and 1.26 now.
-- With 512 ranks the rule's 1.31 is above every turn's ratio. Their median is 1.16.
-- With 16 nodes the floor itself reaches only 0.92 of the best peer's speed, so this target needs more than a cheaper protocol.
-- Sluice lost six cases in the first turn, and two or three in each calm one (the third and fourth). So [stolen time](stolen-time.md#result) may still cost it more than the peers.
-- The bursts, the light job and the mixed flood are more than a tenth from the floor. [The flood's entry](flood.md#what-stops-the-rest) says what stops the first two. The third was at 1.10 before, and we have not found why it is now at 1.26.
+- **The flood's lead has little slack.** The rule's 2.19 is above every turn's ratio, because a turn is judged against the fastest of MPICH's three settings in it. Two turns are under 2, and the median of the turns is 2.06.
+- **The defaults and the bursts are met by under 2%.** Each misses in one turn.
+- **Halos of 48 KiB are level with MPICH by the rule,** although three turns meet the target. Sluice's step ranged from 468 to 573 µs, while MPICH's stayed within 541 to 553 after the first turn.
+- The light job (`small-halos`) misses in every turn. The median of its turns is 1.25.
+- With 16 nodes the floor itself reaches only 0.91 of the best peer's speed, so this target needs more than a cheaper protocol.
+- The bursts, the mixed flood and halos of 48 KiB are well over a tenth from the floor, and the flood is at a tenth. [The flood's entry](flood.md#what-stops-the-rest) says what stops the bursts and the light job.
+  We have not found why the mixed flood and those halos are so far from it.
   Other entries cover [1 MiB](real-programs.md#halos-of-1-mib), [16 nodes](small-exchanges.md#what-is-left) and [512 ranks](crowded-hosts.md).
 
 These targets were not measured again here:
@@ -66,65 +64,66 @@ That a computing rank serves its peers, and that lanes survive faults, is for th
 
 ## The costs
 
-| Aim | new | old | Verdict | 148cf19c against old, in its sitting |
-|---|---|---|---|---|
-| recoveries no longer than old's: the median in ms, with lanes | 1.11 | 0.96 | **missed** | 1.46 against 0.84 |
-| the longest of those | 4.29 | 2.19 | **missed** | 15.5 against 1.65 |
-| the median with 512 ranks, which have no lanes | 3.67 | 3.50 | missed, by less than the runs differ | 3.33 against 3.04 |
-| the longest of those | 5.92 | 5.77 | likewise | 4.38 against 4.36 |
-| at most 5% of bytes resent, in the worst run: with lanes; with 512 ranks | 4.2%; 0.8% | 3.2%; 0.7% | met | 2.7%; 0.7% against 3.4%; 0.8% |
-| a waiting rank uses under 1% of a core | 0.44% | 0.26% | met | 0.43% against 0.23% |
-| the slowest 1% of steps are no longer than old's | | | met in all eleven medians, but not in 7 of the 55 turns | met in nine cases |
+| Aim | new | old | Verdict | 148cf19c against old, in its sitting | a8a9447f, likewise |
+|---|---|---|---|---|---|
+| recoveries no longer than old's: the median in ms, with lanes | 0.73 | 0.80 | met | 1.46 against 0.84 | 1.11 against 0.96 |
+| the longest of those | 1.40 | 1.74 | met | 15.5 against 1.65 | 4.29 against 2.19 |
+| the median with 512 ranks, which have no lanes | 3.17 | 2.92 | **missed** | 3.33 against 3.04 | 3.67 against 3.50 |
+| the longest of those | 4.40 | 4.16 | **missed** | 4.38 against 4.36 | 5.92 against 5.77 |
+| at most 5% of bytes resent, in the worst run: with lanes; with 512 ranks | 4.6%; 0.8% | 3.2%; 0.7% | met | 2.7%; 0.7% against 3.4%; 0.8% | 4.2%; 0.8% against 3.2%; 0.7% |
+| a waiting rank uses under 1% of a core | 0.44% | 0.24% | met | 0.43% against 0.23% | 0.44% against 0.26% |
+| the slowest 1% of steps are no longer than old's | | | met in all eleven medians, and in 53 of the 55 turns | met in nine cases | met in all eleven |
 
-The recoveries of up to 16 ms [are gone](draining-lanes.md). Every step now has a recovery, as with old, where 148cf19c had 7 to 13 in a run, and more bytes are resent. The step is 2% longer than old's.
-Later changes [made the recoveries as short as old's](draining-lanes.md#what-the-slowest-waited-for).
+With lanes, recoveries are shorter than old's in all three runs, now that [a waiting rank lends its core during a stop](draining-lanes.md#what-the-slowest-waited-for). There are also fewer of them,
+but more bytes are resent, and the step is 2% longer than old's. **With 512 ranks the median is longer in all three runs,** and by 5 to 10% in all three sittings, so we no longer take that for noise.
 
 The case with lanes is the flood with `--steps 15 --warmup 2 --late-every 1 --late-ms 150`, and the other is the driver's `overflow`. Each cell has the step in ms, the number of recoveries, their median and longest in ms,
 and `bytes_resent` over `bytes_delivered`.
 
 | | seed | new | old |
 |---|---|---|---|
-| with lanes | 2620298021 | 179.0; 17; 1.11, 2.85; 3.65% | 175.9; 17; 0.96, 1.47; 2.92% |
-| | 1963232578 | 178.4; 17; 1.44, 4.29; 4.23% | 173.6; 17; 0.96, 2.19; 3.11% |
-| | 2070800521 | 180.5; 17; 1.02, 3.30; 3.24% | 177.3; 17; 1.04, 1.44; 3.19% |
-| 512 ranks | 3631703053 | 186.8; 17; 3.67, 4.51; 0.78% | 183.5; 17; 3.50, 5.77; 0.66% |
-| | 3247388022 | 186.8; 17; 4.44, 5.92; 0.69% | 184.3; 17; 3.39, 5.70; 0.63% |
-| | 616601343 | 185.0; 17; 3.53, 5.90; 0.57% | 184.8; 17; 3.60, 4.71; 0.57% |
+| with lanes | 209704285 | 172.5; 8; 0.76, 1.11; 4.25% | 169.8; 17; 0.79, 1.74; 3.15% |
+| | 2082545242 | 173.2; 13; 0.68, 1.40; 4.11% | 167.9; 17; 0.80, 1.67; 3.21% |
+| | 3192768218 | 173.3; 11; 0.73, 1.10; 4.63% | 170.1; 17; 0.94, 1.52; 3.18% |
+| 512 ranks | 3393275389 | 178.2; 17; 3.43, 4.40; 0.75% | 178.0; 17; 3.20, 4.16; 0.68% |
+| | 1201981287 | 178.9; 17; 3.17, 3.72; 0.54% | 178.0; 17; 2.92, 3.31; 0.59% |
+| | 2646818213 | 176.8; 17; 3.01, 4.04; 0.69% | 179.0; 17; 2.92, 3.42; 0.66% |
 
-In three runs of `idle`, a rank that waited for 2 s used 0.44, 0.47 and 0.44% of a core, against old's 0.26, 0.28 and 0.25. An agent used 0.50, 0.58 and 0.48%, against 0.44, 0.57 and 0.37.
+In each of three runs of `idle`, a rank that waited for 2 s used 0.44% of a core, against old's 0.24. An agent used 0.38, 0.44 and 0.44%, against 0.31, 0.38 and 0.30.
 
 **Small messages between nodes,** in µs. The ping-pong is `pingpong-tcp`, one way. The swap and the halo are the survey's `swap.8` and `halo.waitall.500`, which all ranks do at once.
-The script's build left no survey program for the two newer peers, so they have no figure there.
+The two newer peers have no figure there: the script did not tell their wrappers which compiler to use, so their survey was not built.
 
 | | new | old | MPICH 4 | MPICH 5 | Open MPI 4 | Open MPI 5 |
 |---|---|---|---|---|---|---|
-| ping-pong of 8 bytes, 2 ranks as 2 nodes | 7.0, 6.7, 9.0 | 8.0, 8.5, 8.6 | 5.9, 11.1, 8.0 | 7.4, 11.7, 9.2 | 9.0, 11.4, 8.3 | 7.4, 11.5, 9.5 |
-| 8 as 4 | 8.9, 10.1, 6.7 | 8.5, 7.4, 8.0 | 8.5, 6.7, 7.7 | 10.1, 7.8, 12.8 | 9.5, 8.8, 10.7 | 9.3, 9.5, 8.7 |
-| of 8 KiB, 2 as 2 | 11.9, 11.9, 15.5 | 16.4, 14.5, 15.0 | 7.4, 15.2, 11.4 | 8.7, 16.5, 12.0 | 9.0, 17.5, 12.2 | 8.8, 16.6, 13.3 |
-| 8 as 4 | 17.8, 20.2, 12.6 | 15.5, 12.3, 13.0 | 12.7, 7.4, 10.0 | 13.1, 9.0, 15.5 | 13.3, 12.5, 15.1 | 12.7, 12.8, 9.9 |
-| swap of 8 bytes, 8 as 4 | 20.0, 16.7, 15.5 | 44.2, 45.0, 74.5 | 17.1, 16.4, 17.9 | | 20.0, 17.4, 15.0 | |
-| 32 as 4 | 23.2, 23.9, 24.4 | 15.1, 13.8, 16.0 | 18.8, 17.9, 18.2 | | 23.1, 21.0, 18.2 | |
-| halo of 500 bytes, 8 as 4 | 63.4, 60.4, 43.5 | 65.5, 62.9, 75.0 | 55.8, 43.8, 74.1 | | 65.5, 65.6, 70.8 | |
-| 32 as 4 | 66.7, 69.4, 92.2 | 44.9, 79.3, 80.5 | 44.2, 39.7, 43.2 | | 54.7, 48.4, 39.3 | |
+| ping-pong of 8 bytes, 2 ranks as 2 nodes | 8.4, 8.9, 9.0 | 8.6, 8.1, 8.5 | 5.9, 7.4, 7.8 | 7.4, 9.9, 9.1 | 8.9, 8.6, 8.5 | 9.9, 9.2, 9.2 |
+| 8 as 4 | 9.2, 9.0, 9.1 | 8.5, 8.5, 8.3 | 10.4, 8.3, 7.7 | 9.2, 9.9, 8.0 | 11.3, 7.2, 7.8 | 7.6, 10.0, 9.6 |
+| of 8 KiB, 2 as 2 | 15.2, 16.6, 16.5 | 14.7, 14.0, 14.3 | 7.6, 11.7, 10.7 | 9.0, 12.1, 11.8 | 13.0, 13.8, 12.5 | 13.1, 12.3, 12.3 |
+| 8 as 4 | 17.1, 15.8, 16.0 | 14.4, 14.2, 14.3 | 14.7, 11.2, 9.7 | 12.2, 12.8, 8.7 | 15.3, 10.7, 9.3 | 10.4, 12.6, 12.5 |
+| swap of 8 bytes, 8 as 4 | 18.0, 13.0, 13.9 | 75.8, 45.8, 45.9 | 13.6, 14.9, 11.1 | | 13.8, 12.9, 12.7 | |
+| 32 as 4 | 21.6, 21.4, 20.6 | 15.1, 13.3, 13.8 | 17.2, 18.7, 17.5 | | 17.8, 21.7, 17.7 | |
+| halo of 500 bytes, 8 as 4 | 218.4, 43.0, 50.3 | 58.2, 57.8, 55.8 | 50.9, 57.7, 49.6 | | 64.3, 56.6, 54.6 | |
+| 32 as 4 | 87.1, 78.3, 69.2 | 47.6, 41.7, 75.7 | 35.0, 42.1, 45.1 | | 43.0, 47.4, 44.5 | |
 
-The ping-pongs vary more between runs than between most libraries. **With 32 ranks the swap takes 1.6 times as long as old's,** and 1.3 times as long as MPICH's. The halo takes 1.6 times as long as MPICH's.
-Old's slow swap on 8 ranks is unexplained. [Another program](small-exchanges.md#what-is-left) had it at 11.7 µs, so we claim no gain there.
+A ping-pong takes 5 to 7% longer than old's at 8 bytes, and 12 to 15% at 8 KiB. At 16 and 32 KiB, [runs of earlier code](small-exchanges.md) found about 35%.
+**With 32 ranks the swap and the halo take 1.6 times as long as old's,** and 1.2 and 1.9 times as long as MPICH's.
+Our one halo of 218 µs is unexplained, and so is old's slow swap on 8 ranks. [Another program](small-exchanges.md#what-is-left) had that at 11.7 µs, so we claim no gain there.
 
 **The 99th percentile of steps,** as medians in µs. In runs of 150 or 200 steps it rests on two or three of them. Where collectors sleep for 10 ms in every 50th step, it is mostly that sleep.
 
 | Case | new | old | best peer | new over old, in each turn | verdict |
 |---|---|---|---|---|---|
-| `main-32-flood` | 27,880 | 51,539 | 50,705 | 0.45, 0.50, 0.51, 0.54, 0.53 | met |
-| `main-32-flood-mixed` | 31,076 | 62,421 | 43,898 | 0.57, 0.54, 0.57, 0.59, 0.37 | met |
-| `main-32-defaults` | 10,993 | 11,167 | 10,901 | 0.96, 0.99, 0.98, 0.98, 0.96 | met |
-| `main-32-burst` | 12,532 | 12,610 | 15,794 | 1.06, 0.96, 1.02, 0.99, 0.82 | met |
-| `main-32-small-halos` | 710 | 734 | 1,059 | 0.76, 0.97, 0.79, 0.84, 0.41 | met |
-| `main-32-48k-halos` | 673 | 1,745 | 871 | 0.42, 0.26, 0.55, 0.56, 0.55 | met |
-| `main-32-128k-halos` | 1,202 | 1,670 | 1,163 | 1.01, 0.72, 0.68, 0.54, 0.66 | met |
-| `main-32-large-halos` | 11,455 | 12,405 | 11,600 | 0.95, 0.92, 0.84, 0.79, 1.03 | met |
-| `main-32-busy-defaults` | 10,892 | 11,973 | 15,148 | 0.92, 0.91, 0.77, 0.91, 0.88 | met |
-| `main-16-tcp` | 2,790 | 2,938 | 2,811 | 0.83, 0.95, 0.93, 0.97, 0.95 | met |
-| `main-512` | 24,685 | 25,771 | 48,154 | 1.31, 0.98, 0.91, 1.03, 1.21 | met |
+| `main-32-flood` | 28,137 | 48,615 | 47,052 | 0.51, 0.56, 0.54, 0.62, 0.56 | met |
+| `main-32-flood-mixed` | 29,326 | 45,105 | 43,148 | 0.65, 0.70, 0.65, 0.65, 0.82 | met |
+| `main-32-defaults` | 10,835 | 11,011 | 10,857 | 0.98, 0.99, 0.98, 0.99, 0.99 | met |
+| `main-32-burst` | 12,233 | 12,306 | 14,679 | 0.99, 0.99, 0.98, 0.97, 1.00 | met |
+| `main-32-small-halos` | 477 | 825 | 589 | 0.82, 0.57, 0.56, 0.72, 0.80 | met |
+| `main-32-48k-halos` | 686 | 1,217 | 666 | 0.55, 0.56, 0.53, 0.56, 0.52 | met |
+| `main-32-128k-halos` | 886 | 1,548 | 1,017 | 0.61, 0.56, 0.63, 0.60, 0.55 | met |
+| `main-32-large-halos` | 6,723 | 7,652 | 5,801 | 0.93, 0.90, 0.84, 0.94, 0.84 | met |
+| `main-32-busy-defaults` | 10,799 | 12,000 | 15,082 | 0.90, 0.90, 0.91, 0.78, 0.90 | met |
+| `main-16-tcp` | 2,784 | 2,878 | 2,776 | 0.97, 0.98, 0.96, 0.96, 0.95 | met |
+| `main-512` | 23,482 | 23,810 | 35,247 | 0.98, 1.01, 1.02, 0.94, 0.99 | met |
 
 ## Against the first version
 
@@ -132,50 +131,49 @@ Old's slow swap on 8 ranks is unexplained. [Another program](small-exchanges.md#
 
 | Case | new | fbaa7b9 | ratio of medians |
 |---|---|---|---|
-| `main-32-defaults` | 1,133 (11,222), 1,195 (11,231), 1,098 (11,014) | 2,545 (12,163), 2,643 (12,078), 2,384 (11,790) | **2.25** |
-| `main-32-small-halos` | 491 (828), 510 (1,039), 474 (938) | 1,722 (3,035), 1,780 (3,374), 1,397 (2,279) | **3.51** |
-| `main-32-flood` | 26,045 (54,440), 25,387 (40,244), 21,599 (35,881) | 102,750 (196,006), 79,849 (134,161), 78,673 (110,654) | **3.15** |
+| `main-32-defaults` | 941 (10,822), 962 (10,903), 941 (10,830) | 2,082 (11,593), 2,137 (11,620), 2,121 (11,571) | **2.25** |
+| `main-32-small-halos` | 376 (517), 375 (527), 397 (544) | 1,161 (1,556), 1,177 (1,626), 1,181 (1,604) | **3.13** |
+| `main-32-flood` | 16,423 (24,831), 14,285 (29,105), 17,854 (28,522) | 65,582 (94,871), 65,856 (97,854), 66,225 (90,802) | **4.01** |
 
-Both were slower than in the earlier sitting, whose ratios were 2.04, 2.74 and 3.42.
+The ratios were 2.04, 2.74 and 3.42 in the first sitting, and 2.25, 3.51 and 3.15 in the second.
 
-## The earlier sitting
+## The three sittings
 
-This is 148cf19c, by the same method, on a calmer host. This file at dc83858b has all its runs.
+All had the same method and the same kind of machine. The first two recorded its processor only as an AMD EPYC.
 
-| Case | against old | best peer | against it | in each turn | target | verdict | its step over the floor's |
-|---|---|---|---|---|---|---|---|
-| `main-32-flood` | 2.67 | MPICH 4 | **2.11** | 2.00, 1.95, 2.46, 2.10, 2.08 | 2.00 | met | 0.99 |
-| `main-32-flood-mixed` | 2.12 | MPICH 4 | **1.64** | 1.73, 1.80, 1.68, 1.49, 1.66 | 1.70 | missed | 1.10 |
-| `main-32-defaults` | 1.14 | MPICH 4 | **1.09** | 1.06, 1.11, 1.09, 1.06, 1.09 | 1.10 | missed | 1.08 |
-| `main-32-burst` | 1.79 | MPICH 4 | **1.23** | 1.09, 1.31, 1.41, 1.23, 1.31 | 1.35 | missed | 1.27 |
-| `main-32-small-halos` | 1.32 | MPICH 4 | **1.39** | 1.22, 1.39, 1.45, 1.27, 1.28 | 1.35 | met | 1.15 |
-| `main-32-48k-halos` | 2.07 | MPICH 4 | **1.29** | 1.17, 1.27, 1.07, 1.30, 1.29 | 1.10 | met | 1.08 |
-| `main-32-128k-halos` | 1.72 | MPICH 4 | **1.26** | 1.21, 1.21, 1.25, 1.19, 1.37 | 1.10 | met |  |
-| `main-32-large-halos` | 1.14 | MPICH 5 | **0.94** | 1.02, 0.96, 0.96, 0.93, 0.83 | 1.10 | missed |  |
-| `main-32-busy-defaults` | 2.79 | MPICH 5 | **2.10** | 2.21, 1.70, 1.96, 2.10, 2.23 | 1.00 | met |  |
-| `main-16-tcp` | 0.94 | MPICH 4 | **0.90** | 0.89, 0.90, 0.89, 0.91, 0.91 | 1.00 | missed | 1.03 |
-| `main-512` | 1.03 | Open MPI 4 | **1.32** | 1.08, 1.13, 1.40, 1.04, 1.32 | 1.50 | missed |  |
-
-Lanes' polling, the rule for spinning and the collectives changed after it. So three turns set it directly against 13b486bd, which lacks only [one repair](real-programs.md#what-each-change-gains) of the final code.
-No case lost all three. The host kept the cores waiting for 10 to 26 s in each turn of 55 s, so a change of under a tenth would not show. These are mean steps in µs.
-
-| Case | 13b486bd | 148cf19c | ratio of the median steps |
+| Sitting | code | its runs are in this file at | the host |
 |---|---|---|---|
-| `main-32-flood` | 20,563; 20,756; 20,200 | 21,543; 18,958; 19,860 | 1.04 |
-| `main-32-flood-mixed` | 23,633; 22,065; 22,658 | 24,294; 22,946; 23,959 | 0.95 |
-| `main-32-defaults` | 1,227; 1,031; 1,085 | 1,655; 1,017; 1,057 | 1.03 |
-| `main-32-burst` | 5,302; 4,290; 4,906 | 5,561; 4,350; 4,844 | 1.01 |
-| `main-32-small-halos` | 882; 449; 459 | 557; 476; 449 | 0.96 |
-| `main-32-48k-halos` | 652; 770; 602 | 614; 905; 555 | 1.06 |
-| `main-32-128k-halos` | 925; 814; 878 | 881; 912; 843 | 1.00 |
-| `main-32-large-halos` | 7,086; 6,965; 7,295 | 7,118; 7,047; 7,423 | 1.00 |
-| `main-32-busy-defaults` | 1,939; 1,962; 1,996 | 1,929; 2,044; 1,905 | 1.02 |
-| `main-16-tcp` | 1,066; 969; 953 | 967; 1,011; 1,057 | 0.96 |
-| `main-512` | 20,854; 21,240; 20,435 | 21,006; 20,995; 20,369 | 0.99 |
+| first | 148cf19c | dc83858b | calm, but for 21 s of waiting in the first turn |
+| second | a8a9447f | 0ab99322 | 157 s of waiting in the first turn, and a slow fifth turn for every library |
+| third | 2ac3aca9 | [the end](#every-run) | calm, but for 34 s in the first turn |
+
+A cell with three figures has the sittings in order, and the bold ones meet the target. The 15 turns mix three commits, so they show the spread and decide no verdict.
+
+| Case | target | against the best peer | the 15 turns: median (range) | turns that meet it | against old | its step over the floor's |
+|---|---|---|---|---|---|---|
+| `main-32-flood` | 2.00 | **2.11**, **2.15**, **2.19** | 2.06 (1.92 to 2.46) | 11 | 2.67, 2.25, 2.22 | 0.99, 1.00, 1.10 |
+| `main-32-flood-mixed` | 1.70 | 1.64, 1.59, 1.63 | 1.66 (1.43 to 2.12) | 5 | 2.12, 1.94, 1.87 | 1.10, 1.26, 1.31 |
+| `main-32-defaults` | 1.10 | 1.09, 1.08, **1.12** | 1.09 (0.81 to 1.16) | 7 | 1.14, 1.14, 1.09 | 1.08, 1.10, 1.09 |
+| `main-32-burst` | 1.35 | 1.23, **1.52**, **1.37** | 1.31 (1.09 to 1.52) | 7 | 1.79, 1.74, 1.68 | 1.27, 1.36, 1.35 |
+| `main-32-small-halos` | 1.35 | **1.39**, 1.26, 1.33 | 1.26 (0.92 to 1.58) | 3 | 1.32, 1.14, 1.42 | 1.15, 1.24, 1.08 |
+| `main-32-48k-halos` | 1.10 | **1.29**, **1.32**, 0.99 | 1.17 (0.97 to 1.43) | 9 | 2.07, 2.21, 1.62 | 1.08, 1.05, 1.21 |
+| `main-32-128k-halos` | 1.10 | **1.26**, **1.19**, **1.31** | 1.21 (0.88 to 1.37) | 13 | 1.72, 1.54, 1.77 |  |
+| `main-32-large-halos` | 1.10 | 0.94, 0.85, 0.85 | 0.93 (0.60 to 1.02) | 0 | 1.14, 1.12, 1.08 |  |
+| `main-32-busy-defaults` | 1.00 | **2.10**, **1.86**, **1.93** | 1.91 (1.69 to 2.23) | 15 | 2.79, 2.83, 2.76 |  |
+| `main-16-tcp` | 1.00 | 0.90, 0.91, 0.90 | 0.90 (0.75 to 1.17) | 1 | 0.94, 0.96, 0.96 | 1.03, 1.01, 1.00 |
+| `main-512` | 1.50 | 1.32, 1.31, 1.22 | 1.22 (0.90 to 1.40) | 0 | 1.03, 1.01, 1.03 |  |
+
+- **Met every time:** the flood, halos of 128 KiB and the busy host. The flood is at about 2.1, and a single turn may fall under 2.
+- **Missed every time:** the mixed flood, halos of 1 MiB, 16 nodes and 512 ranks. With 16 nodes Sluice is also 4 to 6% slower than old each time.
+- **The other four verdicts change with the sitting:** the defaults, the bursts, the light job and halos of 48 KiB. Their targets lie within the spread, so one sitting's verdict says little.
+- **The changes since 148cf19c did not measurably speed up the main job.** In a direct comparison, which is also at 0ab99322, 13b486bd took 0.95 to 1.06 times as long as 148cf19c.
+- **Both floods have moved away from the floor,** the mixed one in each sitting. There Sluice took 18.9, 22.6 and 19.9 ms a step, and the floor 17.1, 18.0 and 15.2.
+  In the flood they took 16.2, 18.4 and 18.0, against 16.3, 18.4 and 16.4. Their lead over old shrank too, while that over the peers did not. The direct comparison above and
+  [a later one](small-exchanges.md#a-second-pass) found no loss beyond their noise, but none set the final code directly against 148cf19c. So a small loss is not ruled out.
 
 ## The search of the peers' settings
 
-The driver tried every setting once on both floods, with 20 steps, before both sittings. Each cell has a step in ms with a core for each rank, and then without binding. The winners are bold.
+The driver tried every setting once on both floods, with 20 steps, before the first sitting. Each cell has a step in ms with a core for each rank, and then without binding. The winners are bold.
 The host kept the cores waiting for 89 s during the flood's 89 s of search, and for 9 s during the other, so the first ranking is unsure.
 
 | Settings | flood: MPICH 4 | MPICH 5 | mixed: MPICH 4 | MPICH 5 |
@@ -194,7 +192,7 @@ The host kept the cores waiting for 89 s during the flood's 89 s of search, and 
 | neither | 66.0, 62.0 | 64.6, 60.4 | 67.0, 65.7 | 68.1, 67.2 |
 | TCP within a node too | **51.5**, 52.0 | **58.7**, 59.0 | 71.8, 73.6 | **63.8**, 69.0 |
 
-The turns used each winner. MPICH 4, the closest rival, also ran with A and C in both floods. C was its best in both.
+The turns used each winner. MPICH 4, the closest rival, also ran with A and C in both floods. In the last sitting C was its best in the flood, and A in the mixed one.
 
 The search also tried the script, with single short runs of 148cf19c, and **on the disturbed host it did worse than older code.** The cores waited for 48 s in 33 s.
 For 100 steps of the defaults, it took 4,177 µs a step, old 2,855, the floor 3,251, and the peers 12,515 to 19,278. For 20 steps, it and fbaa7b9 took 4,775 and 2,403 with the defaults, 2,352 and 1,359 in the
@@ -205,62 +203,62 @@ Later, on a quiet host, 8 bytes took 7.5 µs on 2 ranks and 11.9 on 8, against M
 ## Every run
 
 Each cell is the mean step in µs, with the 99th percentile in brackets. MPICH 4 has settings A, C and E in the flood, and A and C in the mixed flood.
-The new code had no recovery in these runs. It resent 271 kB in the last mixed flood, and nothing elsewhere. Old had a recovery in nine of the ten floods.
+The new code had one recovery in these runs, in the last mixed flood, where it resent 1.9 MB. It resent 16 bytes in the first, and nothing elsewhere. Old had a recovery in nine of the ten floods.
 
 | Case | seed | new | old | floor | MPICH 4 | MPICH 5 | Open MPI 4 | Open MPI 5 | `lane_packets`; `lanes_closed` |
 |---|---|---|---|---|---|---|---|---|---|
-| `main-32-flood` | 2136134003 | 21,613 (35,648) | 56,963 (79,638) | 22,184 (30,830) | 55,019 (92,365); 48,338 (68,606); 50,989 (81,632) | 64,626 (91,367) | 72,608 (90,140) | 66,164 (84,408) | 1,706,155; 2 |
-|  | 1059423630 | 19,830 (28,354) | 43,223 (56,665) | 18,473 (25,922) | 49,589 (73,202); 40,800 (58,353); 41,460 (63,452) | 58,440 (66,286) | 71,928 (93,019) | 68,367 (81,430) | 1,705,746; 2 |
-|  | 3428498768 | 18,400 (26,201) | 40,591 (51,014) | 18,403 (24,846) | 39,258 (45,605); 37,996 (46,115); 35,254 (44,912) | 46,378 (60,953) | 45,976 (55,934) | 45,053 (54,148) | 1,707,000; 2 |
-|  | 2207239540 | 17,087 (27,880) | 41,343 (51,539) | 17,126 (24,724) | 41,231 (50,872); 39,474 (48,932); 42,853 (52,908) | 49,308 (66,284) | 55,870 (75,546) | 57,475 (66,167) | 1,704,833; 3 |
-|  | 3516738230 | 16,107 (24,464) | 39,684 (46,081) | 14,406 (20,942) | 32,836 (41,793); 36,654 (50,705); 110,629 (161,865) | 62,989 (70,559) | 64,434 (76,352) | 63,391 (108,158) | 1,706,692; 4 |
-| `main-32-flood-mixed` | 1917067407 | 24,184 (37,124) | 46,730 (65,486) | 21,225 (32,142) | 47,067 (61,420); 39,644 (51,255) | 65,507 (85,976) | 60,995 (71,151) | 67,345 (90,484) | 1,349,651; 1 |
-|  | 3735839030 | 25,187 (33,620) | 43,872 (62,421) | 20,360 (25,940) | 37,719 (43,566); 36,709 (44,611) | 60,697 (68,625) | 58,525 (66,967) | 56,586 (68,960) | 1,350,609; 3 |
-|  | 2251127168 | 14,844 (26,832) | 37,840 (46,836) | 16,325 (23,533) | 34,001 (43,179); 30,965 (42,022) | 55,635 (92,680) | 52,346 (71,303) | 60,734 (78,690) | 1,349,470; 2 |
-|  | 3257345475 | 21,765 (31,076) | 38,699 (52,331) | 17,971 (24,564) | 36,460 (42,226); 36,039 (43,662) | 56,609 (63,426) | 53,093 (62,180) | 51,709 (60,634) | 1,349,987; 2 |
-|  | 559021191 | 22,637 (30,316) | 46,340 (81,979) | 17,528 (23,957) | 32,481 (40,140); 33,668 (43,898) | 121,486 (168,994) | 100,350 (125,191) | 62,281 (77,160) | 1,349,301; 5 |
-| `main-32-defaults` | 998314213 | 1,522 (11,040) | 2,713 (11,549) | 1,217 (11,610) | 1,383 (11,707) | 1,505 (11,938) | 1,227 (11,287) | 1,652 (11,531) | 153,961; 0 |
-|  | 2859698146 | 1,021 (11,000) | 1,198 (11,167) | 960 (10,739) | 1,022 (10,901) | 1,165 (11,163) | 1,155 (10,987) | 1,309 (11,136) | 153,854; 0 |
-|  | 3445566352 | 949 (10,863) | 1,064 (11,100) | 870 (10,697) | 1,105 (10,875) | 1,293 (11,071) | 1,214 (11,012) | 1,226 (11,118) | 153,837; 0 |
-|  | 509467737 | 939 (10,826) | 1,008 (11,014) | 826 (10,661) | 1,057 (10,851) | 1,217 (10,993) | 1,069 (10,952) | 1,239 (11,101) | 154,002; 0 |
-|  | 786683647 | 1,066 (10,993) | 1,168 (11,421) | 926 (10,844) | 1,118 (11,128) | 1,126 (11,031) | 1,169 (11,111) | 1,592 (11,194) | 153,844; 1 |
-| `main-32-burst` | 1670287070 | 4,577 (13,351) | 7,970 (12,610) | 3,353 (12,336) | 6,941 (15,794) | 9,110 (18,906) | 8,406 (18,322) | 9,453 (20,323) | 412,435; 2 |
-|  | 2361857163 | 5,318 (12,532) | 8,464 (13,026) | 3,463 (12,530) | 7,957 (16,947) | 11,309 (20,959) | 9,627 (19,238) | 11,572 (20,867) | 411,563; 2 |
-|  | 857987685 | 4,125 (12,353) | 7,178 (12,157) | 3,366 (12,404) | 4,845 (13,894) | 7,198 (16,738) | 6,341 (15,788) | 6,345 (15,600) | 412,497; 1 |
-|  | 1297634140 | 4,198 (12,300) | 6,600 (12,428) | 2,984 (12,268) | 5,063 (13,796) | 8,330 (18,265) | 4,992 (14,540) | 8,362 (17,627) | 412,464; 2 |
-|  | 2044487926 | 7,667 (13,796) | 12,427 (16,887) | 4,631 (13,692) | 9,479 (18,637) | 12,468 (20,026) | 9,710 (18,741) | 13,765 (24,303) | 410,778; 3 |
-| `main-32-small-halos` | 540760588 | 632 (3,314) | 1,039 (4,344) | 347 (667) | 581 (2,644) | 732 (1,614) | 773 (3,098) | 760 (1,556) | 460,398; 1 |
-|  | 1883902536 | 430 (710) | 492 (734) | 350 (516) | 571 (858) | 733 (1,202) | 540 (1,059) | 578 (758) | 460,099; 3 |
-|  | 617994769 | 360 (483) | 480 (615) | 311 (415) | 422 (544) | 615 (745) | 479 (608) | 561 (746) | 459,837; 2 |
-|  | 164155258 | 335 (454) | 415 (543) | 298 (390) | 475 (597) | 527 (650) | 450 (558) | 566 (717) | 459,824; 0 |
-|  | 2803476792 | 474 (829) | 883 (2,016) | 385 (635) | 1,131 (3,030) | 1,099 (2,073) | 749 (1,405) | 796 (1,364) | 460,132; 2 |
-| `main-32-48k-halos` | 2253184173 | 630 (1,541) | 1,327 (3,654) | 1,004 (7,212) | 899 (4,151) | 975 (3,763) | 956 (4,002) | 3,648 (23,777) | 264,568; 0 |
-|  | 3943504738 | 483 (607) | 1,168 (2,341) | 487 (721) | 524 (643) | 695 (1,223) | 695 (885) | 875 (1,083) | 264,784; 1 |
-|  | 3844533656 | 504 (673) | 974 (1,228) | 424 (539) | 705 (4,683) | 774 (999) | 671 (768) | 826 (1,025) | 264,687; 0 |
-|  | 2482719879 | 510 (640) | 866 (1,143) | 412 (475) | 495 (593) | 603 (731) | 568 (680) | 618 (742) | 264,646; 0 |
-|  | 796805812 | 615 (967) | 1,126 (1,745) | 501 (701) | 702 (1,163) | 923 (1,958) | 673 (871) | 743 (1,106) | 264,960; 0 |
-| `main-32-128k-halos` | 633550129 | 1,321 (5,365) | 1,832 (5,304) | not run | 1,167 (4,513) | 1,449 (5,252) | 1,306 (4,868) | 1,530 (5,615) | 135,914; 0 |
-|  | 1731785518 | 768 (1,202) | 1,216 (1,670) | not run | 914 (1,158) | 1,006 (1,439) | 989 (2,089) | 1,356 (2,222) | 136,059; 0 |
-|  | 696808346 | 810 (1,081) | 1,249 (1,586) | not run | 960 (1,163) | 1,029 (1,453) | 989 (1,101) | 1,136 (1,446) | 136,072; 1 |
-|  | 282576153 | 611 (794) | 1,189 (1,467) | not run | 803 (1,001) | 946 (1,357) | 890 (1,005) | 1,037 (1,388) | 136,258; 0 |
-|  | 3189965301 | 1,053 (1,752) | 1,591 (2,646) | not run | 1,120 (2,140) | 938 (1,660) | 1,160 (1,749) | 1,581 (2,640) | 135,885; 2 |
-| `main-32-large-halos` | 495895141 | 11,402 (16,554) | 12,721 (17,353) | not run | 11,837 (22,582) | 9,435 (17,313) | 6,799 (12,126) | 10,096 (14,948) | 44,460; 1 |
-|  | 649730648 | 8,027 (11,455) | 8,958 (12,405) | not run | 10,720 (14,554) | 8,601 (11,377) | 8,166 (11,831) | 10,199 (14,494) | 44,617; 0 |
-|  | 1062801753 | 6,516 (7,912) | 6,508 (9,399) | not run | 7,845 (8,995) | 6,254 (7,282) | 5,825 (6,849) | 7,746 (8,867) | 44,467; 0 |
-|  | 2124154329 | 6,352 (7,401) | 6,665 (9,347) | not run | 9,212 (10,655) | 5,880 (6,783) | 6,337 (8,286) | 7,860 (9,338) | 44,591; 1 |
-|  | 3905736680 | 11,156 (15,490) | 10,812 (15,018) | not run | 10,102 (13,455) | 9,206 (11,696) | 8,586 (11,600) | 11,199 (18,217) | 44,487; 1 |
-| `main-32-busy-defaults` | 2120953699 | 1,912 (11,063) | 5,073 (11,973) | timed out | 4,170 (23,961) | 3,823 (15,392) | timed out | timed out | 153,983; 0 |
-|  | 1289947101 | 1,777 (10,808) | 4,548 (11,930) | timed out | 3,618 (20,019) | 3,125 (15,923) | timed out | timed out | 153,922; 2 |
-|  | 1888165075 | 1,750 (10,892) | 5,028 (14,147) | timed out | 3,780 (19,967) | 3,051 (13,027) | timed out | timed out | 154,000; 0 |
-|  | 490970917 | 1,730 (10,820) | 4,756 (11,943) | timed out | 4,043 (23,978) | 3,307 (14,958) | timed out | timed out | 154,041; 3 |
-|  | 3630513642 | 2,244 (10,926) | 5,312 (12,351) | timed out | 3,812 (19,998) | 3,785 (15,148) | timed out | timed out | 154,126; 2 |
-| `main-16-tcp` | 524097900 | 1,150 (2,951) | 1,582 (3,572) | 1,053 (3,074) | 865 (2,911) | 912 (2,964) | 1,025 (2,962) | 871 (2,928) | 418,248; 3 |
-|  | 2685508808 | 864 (2,759) | 814 (2,907) | 845 (2,934) | 805 (2,768) | 821 (2,796) | 807 (2,804) | 815 (2,787) | 418,268; 3 |
-|  | 4040506747 | 862 (2,744) | 860 (2,945) | 873 (2,939) | 823 (2,785) | 833 (2,798) | 812 (2,811) | 821 (2,804) | 418,238; 1 |
-|  | 404550493 | 896 (2,790) | 841 (2,881) | 887 (2,936) | 784 (2,780) | 800 (2,784) | 793 (2,811) | 784 (2,789) | 418,155; 1 |
-|  | 3332640543 | 962 (2,799) | 910 (2,938) | 1,205 (3,420) | 1,128 (3,391) | 1,191 (3,496) | 1,221 (3,444) | 1,230 (3,510) | 418,091; 0 |
-| `main-512` | 2686885021 | 28,923 (39,038) | 24,715 (29,884) | not run | not run | not run | 29,799 (40,346) | 26,123 (51,990) | 0; 0 |
-|  | 3170684453 | 19,078 (23,226) | 19,773 (23,727) | not run | not run | not run | 23,885 (52,900) | 30,608 (92,865) | 0; 0 |
-|  | 3323624872 | 19,674 (23,496) | 20,106 (25,771) | not run | not run | not run | 25,988 (55,019) | 25,333 (41,520) | 0; 0 |
-|  | 2357859946 | 19,884 (24,685) | 19,293 (23,994) | not run | not run | not run | 23,127 (39,013) | 26,224 (45,937) | 0; 0 |
-|  | 761610947 | 26,871 (50,054) | 25,926 (41,492) | not run | not run | not run | 30,981 (48,154) | 40,173 (45,865) | 0; 0 |
+| `main-32-flood` | 2383958803 | 20,591 (32,478) | 47,976 (64,275) | 18,213 (29,467) | 40,685 (47,749); 40,461 (51,181); 42,751 (56,772) | 57,128 (68,434) | 57,452 (68,294) | 51,400 (61,282) | 1,707,178; 1 |
+|  | 1523741512 | 19,407 (28,137) | 44,211 (50,266) | 17,022 (24,133) | 40,304 (48,040); 40,192 (48,287); 39,900 (47,995) | 52,634 (57,288) | 56,335 (65,806) | 49,665 (61,332) | 1,707,295; 1 |
+|  | 4282179097 | 18,026 (26,203) | 40,015 (48,615) | 16,372 (22,908) | 35,070 (46,226); 39,387 (47,052); 36,629 (46,256) | 51,979 (61,226) | 54,279 (65,804) | 52,160 (62,188) | 1,706,342; 0 |
+|  | 711783217 | 16,439 (28,497) | 40,013 (45,638) | 13,942 (22,080) | 41,182 (47,291); 35,394 (42,622); 42,540 (48,710) | 50,681 (64,719) | 49,936 (61,170) | 50,924 (61,141) | 1,706,131; 4 |
+|  | 3874386120 | 16,580 (26,124) | 39,455 (46,396) | 15,845 (22,927) | 34,246 (45,049); 34,758 (43,912); 37,899 (56,295) | 53,773 (65,283) | 57,086 (76,091) | 50,952 (60,865) | 1,706,912; 1 |
+| `main-32-flood-mixed` | 1460331781 | 22,591 (34,046) | 38,972 (52,264) | 18,614 (23,562) | 36,403 (43,967); 39,336 (86,870) | 65,340 (131,218) | 58,006 (71,749) | 60,191 (79,201) | 1,348,666; 5 |
+|  | 2603899359 | 19,911 (29,256) | 37,153 (41,797) | 18,886 (25,881) | 31,285 (37,939); 30,920 (39,701) | 50,805 (56,307) | 45,008 (53,528) | 59,773 (68,746) | 1,349,774; 3 |
+|  | 585914401 | 20,976 (29,326) | 38,122 (45,105) | 14,883 (21,961) | 32,545 (45,951); 38,941 (46,804) | 55,397 (62,703) | 54,107 (66,724) | 51,197 (58,732) | 1,350,553; 1 |
+|  | 2021974101 | 15,142 (26,918) | 34,714 (41,351) | 14,542 (21,895) | 33,545 (43,148); 32,031 (44,582) | 51,042 (63,576) | 54,224 (63,403) | 54,927 (69,481) | 1,350,130; 3 |
+|  | 3173248929 | 18,996 (38,350) | 35,326 (46,921) | 15,168 (23,190) | 32,367 (38,546); 34,187 (40,102) | 57,445 (64,636) | 48,006 (59,795) | 50,659 (60,888) | 1,342,739; 41 |
+| `main-32-defaults` | 4234256723 | 1,000 (10,918) | 1,135 (11,113) | 982 (10,770) | 1,185 (10,914) | 1,238 (11,129) | 1,136 (10,973) | 1,296 (11,131) | 154,158; 0 |
+|  | 1936515883 | 941 (10,830) | 1,021 (10,949) | 854 (10,690) | 1,076 (10,868) | 1,136 (10,987) | 1,168 (11,047) | 1,233 (11,103) | 154,010; 1 |
+|  | 557386706 | 922 (10,835) | 1,021 (11,071) | 860 (10,674) | 1,035 (10,857) | 1,222 (11,016) | 1,111 (10,955) | 1,235 (11,102) | 153,896; 0 |
+|  | 2912725856 | 953 (10,891) | 1,055 (11,011) | 888 (10,657) | 1,054 (10,840) | 1,190 (10,973) | 1,108 (10,916) | 1,194 (11,098) | 154,045; 1 |
+|  | 2674407635 | 909 (10,807) | 1,005 (10,966) | 850 (10,685) | 989 (10,829) | 1,107 (10,947) | 1,039 (10,910) | 1,126 (10,954) | 153,476; 2 |
+| `main-32-burst` | 2485546985 | 4,664 (12,360) | 7,285 (12,457) | 3,487 (12,369) | 6,373 (15,793) | 9,579 (18,858) | 6,919 (16,271) | 9,159 (18,905) | 411,883; 2 |
+|  | 4241080421 | 4,254 (12,233) | 6,862 (12,306) | 3,171 (12,309) | 5,831 (14,709) | 8,914 (18,884) | 6,439 (15,651) | 8,288 (17,542) | 411,805; 0 |
+|  | 2076665753 | 4,070 (12,041) | 6,338 (12,265) | 2,404 (12,031) | 4,612 (13,498) | 7,566 (17,541) | 5,346 (14,885) | 7,810 (17,192) | 411,752; 4 |
+|  | 395426169 | 4,082 (12,251) | 6,670 (12,653) | 2,353 (12,061) | 5,606 (14,679) | 7,676 (17,533) | 6,198 (15,274) | 6,823 (16,447) | 412,119; 1 |
+|  | 2679118332 | 3,552 (11,947) | 6,874 (11,982) | 3,027 (12,056) | 5,126 (14,198) | 7,389 (16,837) | 4,839 (14,306) | 6,790 (16,183) | 412,440; 2 |
+| `main-32-small-halos` | 1047661772 | 412 (677) | 503 (825) | 344 (532) | 517 (785) | 674 (1,124) | 604 (1,066) | 731 (1,321) | 460,502; 3 |
+|  | 3327745044 | 353 (476) | 562 (835) | 302 (387) | 440 (658) | 659 (887) | 562 (702) | 600 (823) | 460,176; 1 |
+|  | 2886436882 | 355 (477) | 643 (856) | 329 (439) | 472 (563) | 631 (957) | 567 (651) | 669 (763) | 460,227; 0 |
+|  | 212145000 | 393 (505) | 503 (706) | 332 (436) | 494 (575) | 658 (826) | 567 (702) | 670 (793) | 460,471; 1 |
+|  | 4165632483 | 337 (438) | 407 (546) | 304 (392) | 419 (589) | 530 (704) | 467 (562) | 548 (701) | 460,297; 1 |
+| `main-32-48k-halos` | 3086974288 | 573 (887) | 1,194 (1,623) | 459 (733) | 694 (914) | 844 (1,761) | 698 (976) | 764 (1,243) | 264,934; 0 |
+|  | 3411173818 | 558 (686) | 859 (1,217) | 457 (532) | 547 (764) | 664 (847) | 715 (836) | 677 (894) | 265,117; 0 |
+|  | 3718764805 | 485 (618) | 859 (1,176) | 505 (600) | 541 (634) | 640 (931) | 589 (730) | 679 (847) | 264,806; 1 |
+|  | 2058974428 | 552 (722) | 953 (1,298) | 437 (517) | 546 (664) | 658 (1,224) | 640 (794) | 726 (933) | 265,133; 1 |
+|  | 2071021045 | 468 (609) | 893 (1,177) | 444 (529) | 553 (666) | 626 (776) | 575 (687) | 681 (882) | 264,894; 1 |
+| `main-32-128k-halos` | 1033913613 | 728 (1,156) | 1,276 (1,909) | not run | 947 (1,839) | 1,095 (1,750) | 1,131 (1,512) | 1,189 (2,067) | 136,243; 0 |
+|  | 3376531315 | 633 (788) | 1,175 (1,417) | not run | 906 (1,017) | 900 (1,287) | 861 (954) | 1,103 (1,320) | 136,148; 1 |
+|  | 2400620724 | 690 (1,051) | 1,191 (1,666) | not run | 874 (975) | 949 (1,538) | 850 (958) | 968 (1,275) | 136,005; 0 |
+|  | 3383147078 | 726 (886) | 1,254 (1,487) | not run | 837 (948) | 942 (2,303) | 908 (1,106) | 953 (1,245) | 135,919; 0 |
+|  | 64167681 | 677 (848) | 1,224 (1,548) | not run | 909 (1,025) | 1,103 (1,540) | 1,009 (1,120) | 1,093 (1,262) | 136,145; 0 |
+| `main-32-large-halos` | 900204563 | 6,808 (8,557) | 7,034 (9,182) | not run | 9,076 (9,725) | 7,118 (8,323) | 6,542 (7,407) | 8,847 (10,019) | 44,447; 2 |
+|  | 605099611 | 5,621 (6,585) | 6,288 (7,338) | not run | 7,315 (8,613) | 5,277 (6,254) | 5,237 (6,381) | 7,136 (9,227) | 44,484; 2 |
+|  | 2612796049 | 5,745 (6,402) | 6,618 (7,652) | not run | 8,386 (9,055) | 5,691 (7,694) | 5,191 (5,801) | 7,241 (8,402) | 44,482; 1 |
+|  | 2491457264 | 6,098 (6,820) | 6,293 (7,240) | not run | 7,542 (8,202) | 5,263 (6,085) | 4,955 (5,612) | 6,939 (8,618) | 44,560; 0 |
+|  | 677213769 | 6,099 (6,723) | 6,594 (8,017) | not run | 7,928 (8,766) | 5,300 (6,649) | 4,956 (5,486) | 7,471 (8,601) | 44,494; 0 |
+| `main-32-busy-defaults` | 1826410963 | 1,800 (10,892) | 5,016 (12,081) | timed out | 3,561 (20,004) | 3,243 (15,972) | timed out | timed out | 153,600; 1 |
+|  | 3534538138 | 1,630 (10,757) | 4,728 (12,000) | timed out | 4,200 (23,979) | 3,423 (15,252) | timed out | timed out | 153,877; 0 |
+|  | 4257869180 | 1,787 (10,820) | 4,525 (11,863) | timed out | 4,074 (23,987) | 3,309 (14,037) | timed out | timed out | 153,637; 2 |
+|  | 533224885 | 1,687 (10,799) | 4,735 (13,899) | timed out | 3,890 (23,879) | 3,610 (15,020) | timed out | timed out | 153,849; 1 |
+|  | 1753982481 | 1,711 (10,787) | 4,600 (11,992) | timed out | 4,094 (23,999) | 3,098 (15,082) | timed out | timed out | 153,988; 1 |
+| `main-16-tcp` | 3730468065 | 901 (2,797) | 898 (2,878) | 949 (3,028) | 785 (2,772) | 815 (2,778) | 789 (2,809) | 803 (2,809) | 418,141; 4 |
+|  | 986772104 | 855 (2,775) | 808 (2,836) | 866 (2,923) | 807 (2,788) | 812 (2,770) | 782 (2,807) | 789 (2,790) | 417,996; 3 |
+|  | 1117472611 | 868 (2,784) | 836 (2,889) | 860 (2,918) | 775 (2,781) | 810 (2,787) | 837 (2,803) | 812 (2,788) | 418,367; 0 |
+|  | 3608445149 | 887 (2,788) | 843 (2,911) | 879 (2,939) | 802 (2,772) | 840 (2,797) | 811 (2,808) | 818 (2,797) | 418,129; 2 |
+|  | 1562065525 | 861 (2,735) | 814 (2,875) | 850 (2,929) | 784 (2,776) | 805 (2,795) | 809 (2,823) | 810 (2,786) | 418,194; 1 |
+| `main-512` | 2359598991 | 19,800 (24,779) | 20,545 (25,302) | not run | not run | not run | 28,785 (36,443) | 24,702 (37,940) | 0; 0 |
+|  | 3531269434 | 18,808 (23,482) | 19,477 (23,291) | not run | not run | not run | 23,848 (28,734) | 26,696 (35,339) | 0; 0 |
+|  | 1479578916 | 18,584 (23,381) | 19,737 (22,946) | not run | not run | not run | 23,044 (35,247) | 24,937 (33,452) | 0; 0 |
+|  | 350776765 | 19,337 (23,301) | 19,944 (24,745) | not run | not run | not run | 21,805 (40,692) | 31,083 (36,760) | 0; 0 |
+|  | 2207605224 | 19,293 (23,513) | 20,012 (23,810) | not run | not run | not run | 23,538 (32,223) | 28,503 (52,389) | 0; 0 |
