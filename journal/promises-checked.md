@@ -275,6 +275,13 @@ About 45 jobs at a time shared 28 cores. **Every recorded job kept every promise
 | 200 with the wider client (seeds 3004000 to 3004199) | All kept them, with 575 faults and 10,503 recoveries. They checked 76,959 rows for L2, 409,539 results for C1, 271,149 for W1 and 102,207 for G1 |
 | Lanes in those jobs, for L1 | 969 of the 1,329 reported packets on lanes, 10.0 million in all |
 | 100 with `--restarts 3 --spares 2` (seeds 3005000 to 3005099) | All kept R1 and R2, with 146 faults and 176 attempts |
+| 5,000,000 simulator seeds (70000000 to 74999999) | **2 failed, and still do,** both with "the job hangs". We put both down to the simulator, which we did not change |
+
+- **In 72824666 the start is only late, by 1.0 s.** Two port scans push a real dial out of a machine's lobby, and the next dial comes after a second. The checker allows 200 ms of quiet, and excuses none for strangers.
+  A copy with only that number raised passes. The seed fails in the same way at `10101d7a`. Strangers should be excused as a reset is, but only for that second.
+- **In 73774218 the simulated job does hang,** because a simulated rank that computes does not advance its nonblocking collectives. Rank 15's blocking send to itself has no room for a copy, since a collective's message to rank 13
+  fills 7 of its 8 slots. Rank 13 computes until rank 15 has received, with the collective's next packet unread. A real rank's progress thread is woken for that packet, by `has_tasks`. We woke rank 13 once in a debugger,
+  and the seed then passed. We did not run this case on real ranks. It takes another course at `10101d7a`, and passes. The simulator should model that wake-up, without which it cannot check C3.
 
 **What is new since `10101d7a`** was also tried with small programs. N1 and N2 ran on `2ac3aca9`, and the others shortly before it.
 
@@ -286,7 +293,7 @@ About 45 jobs at a time shared 28 cores. **Every recorded job kept every promise
 | N4 | Under another launcher, a stopped agent ends once its ranks have been killed. | Once each under MPICH's `mpiexec` and Open MPI's `mpirun` | It had gone when the launcher returned |
 | N5 | A rank has [up to 52 connections](../docs/large-messages.md#connections), and does without those that it has no descriptors for. | Alltoalls of 30 and 54 ranks, with 64 to 1,024 open files allowed | All were right. At 64 the program was left none, as the changelog warns |
 | N6 | A lane that is left to a rank that has gone away is only delay. | The tokens, halos and synchronous sends of the section above | No wake-up was lost. Where no rank was stopped, the slowest hop took 36 ms |
-| N7 | Short faults end no job unless they leave two machines [no contact for 20 s](../docs/limits.md#failure). | 16 jobs with three cuts while a rank computed | **Two failed** |
+| N7 | Short faults of different machines that overlap are only delay, unless they leave two machines [no contact for 20 s](../docs/limits.md#failure). | 16 jobs with three cuts while a rank computed | **Two failed** |
 
 **The one find.** `dd810c93` counted an idle path's 20 s from a missed keep-alive. We cut such a path for 9.3 s, healed it for 0.7 s, and then cut it for 15.2 or 17.2 s with two overlapping faults.
 Two healthy jobs ended with "machine 2 was silent for 23.0 s". None of six did at `10101d7a`. Our reading is that the keep-alive waited for TCP to resend it, so that nothing asked in the gap.
