@@ -281,7 +281,8 @@ About 45 jobs at a time shared 28 cores. **Every recorded job kept every promise
   A copy with only that number raised passes. The seed fails in the same way at `10101d7a`. Strangers should be excused as a reset is, but only for that second.
 - **In 73774218 the simulated job does hang,** because a simulated rank that computes does not advance its nonblocking collectives. Rank 15's blocking send to itself has no room for a copy, since a collective's message to rank 13
   fills 7 of its 8 slots. Rank 13 computes until rank 15 has received, with the collective's next packet unread. A real rank's progress thread is woken for that packet, by `has_tasks`. We woke rank 13 once in a debugger,
-  and the seed then passed. We did not run this case on real ranks. It takes another course at `10101d7a`, and passes. The simulator should model that wake-up, without which it cannot check C3.
+  and the seed then passed. Real ranks finished 45 rounds of that pattern, with three collectives of 400 bytes to 120 kB and a send limit of 128 KiB, both on one node and on two.
+  The seed takes another course at `10101d7a`, and passes. The simulator should model that wake-up, without which it cannot check C3.
 
 **What is new since `10101d7a`** was also tried with small programs. N1 and N2 ran on `2ac3aca9`, and the others shortly before it.
 
