@@ -72,7 +72,9 @@ These ran on 4 cores of a very busy host, as 4 ranks on 3 machines. No answer wa
 | 90 | over 2,380,000 | 2,461 | 37,411 | 156 KiB | 0.95 times a fresh job's |
 | 90 | 1,307,550 | 2,458 | 46,308 | 268 KiB | 0.93 times a fresh job's |
 | 30 | 680,377 | 820 | 14,186 | 140 KiB | 0.98 times a fresh job's |
+| 90 | 1,902,017 | 2,477 | 41,598 | 172 KiB | 1.08 times a fresh job's |
 
-The run of 30 minutes had the final code, a8a9447f; its rank 0 grew by 2,348 KiB. The second run of 90 minutes was at 495f1593, with seed 1490805787, and its rank 0 grew by 3,608 KiB for the reason below.
+The last run had the final code, 2ac3aca9, with seed 3480781157. Its rank 0 grew by 4,704 KiB, and its 14 turns against the fresh job ranged from 0.92 to 1.37.
+The run of 30 minutes was at a8a9447f; its rank 0 grew by 2,348 KiB. The second run of 90 minutes was at 495f1593, with seed 1490805787, and its rank 0 grew by 3,608 KiB for the reason below.
 The first was at 5543c67e, with seed 694994605, and so lacks the last changes to spinning and to the number of lanes. It delivered 347 million messages, and 337,000 lanes closed.
 Its figure for memory leaves out rank 0, which grew by 5,840 KiB: that is the 8 bytes that the program keeps for each step.

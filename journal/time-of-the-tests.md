@@ -60,3 +60,14 @@ that need the whole machine took 2.5. That is about 26 minutes without the linte
 **We took the second ctest (1d3bba1c) out again.** In two runs on that host, four of its tests failed that had always passed: `launch.hydra_silence`, and three of `fault.fence.OnTheNetwork` that ask who is blamed for a stall.
 In two of those, under ASan, sound machines had themselves stalled for 106 and 573 ms. Other work caused much of that load, so the schedule is not proven guilty. But the single ctest has passed whole beside such work,
 and this one never did. The quicker `rtm` and planted bugs stay.
+
+## Where it stands
+
+These are two whole runs of the CI with the code of 2ac3aca9, in fresh clones with a warm compiler cache. Both passed. The endurance run shared four of the 32 cores, and the first also had the simulator beside it at a low priority.
+
+| Seconds | whole machine | other release tests | ASan | TSan | all, in minutes |
+|---|---|---|---|---|---|
+| first | 142 | 527 | 529 | 222 | 23.7 |
+| second | 133 | 492 | 503 | 204 | 22.2 |
+
+**So the aim of 20 minutes is missed.** What stops it is the places that waiting tests hold, and the second ctest that freed them never passed. `make test-quick` took 146 s, against an aim of 180.
