@@ -275,7 +275,7 @@ About 45 jobs at a time shared 28 cores. **Every recorded job kept every promise
 | 200 with the wider client (seeds 3004000 to 3004199) | All kept them, with 575 faults and 10,503 recoveries. They checked 76,959 rows for L2, 409,539 results for C1, 271,149 for W1 and 102,207 for G1 |
 | Lanes in those jobs, for L1 | 969 of the 1,329 reported packets on lanes, 10.0 million in all |
 | 100 with `--restarts 3 --spares 2` (seeds 3005000 to 3005099) | All kept R1 and R2, with 146 faults and 176 attempts |
-| 5,000,000 simulator seeds (70000000 to 74999999) | **2 failed, and still do,** both with "the job hangs". We put both down to the simulator, which we did not change |
+| 5,000,000 simulator seeds (70000000 to 74999999) | **2 failed,** both with "the job hangs". We put both down to the simulator, which was [mended later](changed-tests.md#changes-made-since-bd9037a) (SM1 and SM2) |
 
 - **In 72824666 the start is only late, by 1.0 s.** Two port scans push a real dial out of a machine's lobby, and the next dial comes after a second. The checker allows 200 ms of quiet, and excuses none for strangers.
   A copy with only that number raised passes. The seed fails in the same way at `10101d7a`. Strangers should be excused as a reset is, but only for that second.

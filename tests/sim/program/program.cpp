@@ -152,7 +152,11 @@ Routine Program::start_collective() {
 }
 
 Routine Program::finish_collectives() {
-  co_await rank_.wait([&] { return std::ranges::all_of(collectives_, &CollectiveCall::is_done); });
+  co_await rank_.wait([&] { return !has_pending_collective(); });
+}
+
+bool Program::has_pending_collective() const {
+  return !std::ranges::all_of(collectives_, &CollectiveCall::is_done);
 }
 
 bool Program::advance_tasks() {

@@ -16,6 +16,7 @@ class Program {
   Routine run();
   // Moves the pending collectives and one-sided operations on. True if any got anywhere.
   bool advance_tasks();
+  bool has_pending_collective() const;
 
   std::size_t round() const { return round_; }
   // Ranks may look at these in each other, as if through a file: no library call is involved.

@@ -53,6 +53,7 @@ class Network::Interface final : public Wire {
 
   std::vector<ConnectionId> ready;
   bool listening = true;
+  bool has_met_strangers = false;
 
  private:
   void expect_address_of(NodeId peer) const {
@@ -303,6 +304,10 @@ void Network::close(ConnectionId id) {
   Socket& socket = sockets_[id];
   if (!std::exchange(socket.open, false)) return;
   SIM_TRACE(timeline_, "machine {} closes connection {}", socket.node, id);
+  // A full lobby has pushed out a real dial, and the job may wait a second for the next.
+  if (accepts_among_strangers_ && socket.peer != 0) {
+    world_.outcome.on_short_freeze(1s);
+  }
   Socket& peer = sockets_[socket.peer];
   if (socket.flow) {
     if (peer.open && !socket.arriving.empty()) reset_soon(socket.peer);
@@ -352,7 +357,11 @@ void Network::dispatch(ConnectionId id, LinkSet& links, Time now) {
     return socket.open && !socket.owner && std::exchange(event, false);
   };
   socket.listed = false;
-  if (has(socket.accepted)) links.on_accepted(id, now);
+  if (has(socket.accepted)) {
+    accepts_among_strangers_ = interfaces_[socket.node]->has_met_strangers;
+    links.on_accepted(id, now);
+    accepts_among_strangers_ = false;
+  }
   if (has(socket.connected)) links.on_connected(id, now);
   read(id, links, now);
   if (has(socket.writable)) links.on_writable(id, now);
@@ -545,6 +554,7 @@ void Network::connect_stranger() {
                           ? sockets_[overheard_on_].peer_node
                           : random_.below(scenario_.job.shape.nodes);
   if (!interfaces_[node]->listening) return;
+  interfaces_[node]->has_met_strangers = true;
   const ConnectionId id = add_socket(node, node);
   raise(id, &Socket::accepted);
   ByteString bytes = overheard_;

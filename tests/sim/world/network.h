@@ -128,6 +128,7 @@ class Network {
   std::vector<bool> retransmits_late_;  // by machine
   ByteString overheard_;                // what some machine said as it dialled
   ConnectionId overheard_on_ = 0;
+  bool accepts_among_strangers_ = false;
 };
 
 }  // namespace sluice::sim

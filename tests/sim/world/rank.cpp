@@ -222,7 +222,13 @@ Rank::Suspend Rank::wait(std::function<bool()> done) {
   return {{}, *this};
 }
 
+// The progress thread takes over the collectives of a program that computes. The real one does so
+// within 2 ms. This one is much lazier, so that it seldom covers for another, missing wake-up.
 Rank::Suspend Rank::compute(Duration length) {
+  constexpr Duration kLongAbsence = 40ms;
+  if (length >= kLongAbsence && program_->has_pending_collective() && !inbox_.is_quiet()) {
+    demand_attention();
+  }
   when_running(length, &Rank::continue_after_compute);
   return {{}, *this};
 }

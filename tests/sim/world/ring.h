@@ -1,6 +1,7 @@
 // A bounded queue of packets, standing in for a ring in shared memory.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "program/user_memory.h"
@@ -23,6 +24,10 @@ class Ring {
     return used_ + sizeof(PacketHeader) + payload_bytes <= capacity_;
   }
   bool is_filling() const { return 2 * used_ > capacity_; }
+  bool is_quiet() const {
+    return std::ranges::all_of(
+        packets_, [](const Packet& packet) { return packet.header.urgency == Urgency::kQuiet; });
+  }
 
   void push(Packet packet) {
     used_ += sizeof(PacketHeader) + packet.payload.size();
