@@ -40,11 +40,13 @@ if(TARGET sluice_agent)
   add_executable(join_cost join_cost/main.cpp)
   target_link_libraries(join_cost PRIVATE sluice_launch)
 
-  # The main job on floor/, in place of an MPI library. Of Sluice it has only the tags and mpi.h.
+  # The main job on floor/, in place of an MPI library. Of Sluice it has only the tags, the copy
+  # between cores and mpi.h.
   file(GLOB sources CONFIGURE_DEPENDS floor/*.cpp)
-  add_executable(floor ${sources} common/payload.cpp $<TARGET_OBJECTS:main_job_objects>)
+  add_executable(floor ${sources} common/payload.cpp ../src/rank/inbox_copier.cpp
+                       $<TARGET_OBJECTS:main_job_objects>)
   target_include_directories(floor PRIVATE $<TARGET_PROPERTY:bench_common,INCLUDE_DIRECTORIES>)
-  target_link_libraries(floor PRIVATE sluice_protocol)
+  target_link_libraries(floor PRIVATE sluice_protocol sluice_os)
 endif()
 
 # `sluice check` looks for this one beside the library's folder.

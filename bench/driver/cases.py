@@ -115,9 +115,8 @@ def on_four_nodes(name: str, title: str, command: str, target: float) -> Case:
 
 
 def with_halos(name: str, kibibytes: int, steps: int, target: float) -> Case:
-    case = on_four_nodes(name, f"light main job with halos of {kibibytes:,} KiB",
+    return on_four_nodes(name, f"light main job with halos of {kibibytes:,} KiB",
                          f"{LIGHT_JOB} --steps {steps} --halo {kibibytes}K", target)
-    return replace(case, has_floor=kibibytes <= 64)
 
 
 def libfabric_cases(name, provider):

@@ -93,7 +93,7 @@ class Floor(Sluice):
 
     def why_not(self, case: Case) -> str | None:
         fits = case.has_floor and case.ranks <= CORES
-        return None if fits else "it has only small messages, and needs a core for each rank"
+        return None if fits else "it runs only the main job, and needs a core for each rank"
 
     def launches(self, case: Case) -> list[Launch]:
         command = [str(BUILD / "bench/floor"), *program(BUILD, case)[1:]]

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <thread>
 
+#include "floor/faces.h"
 #include "floor/transport.h"
 #include "protocol/common/crypto/one_time_tags.h"
 
@@ -22,6 +23,7 @@ struct Rank {
   Node node = start_job(setting("FLOOR_RANKS"), setting("FLOOR_NODES"));
   Matcher matcher{node};
   Transport transport{node, matcher};
+  Faces faces{node};
 };
 std::optional<Rank> self;
 
@@ -73,6 +75,8 @@ void fill_status(MPI_Status& status, const Header& header) {
   status.count_lo = static_cast<int>(header.bytes);
 }
 
+bool is_face(std::size_t bytes) { return bytes > kLargestMessage; }
+
 int answer(int* out, int value) {
   *out = value;
   return MPI_SUCCESS;
@@ -111,13 +115,19 @@ double MPI_Wtime() {
 
 int MPI_Isend(const void* buffer, int bytes, MPI_Datatype, int destination, int tag, MPI_Comm,
               MPI_Request* request) {
-  self->transport.send(buffer, bytes, destination, tag);
+  if (is_face(bytes)) {
+    self->faces.send(ConstBytes(static_cast<const std::byte*>(buffer), bytes), destination);
+  } else {
+    self->transport.send(buffer, bytes, destination, tag);
+  }
   return answer(request, MPI_REQUEST_NULL);
 }
 
-int MPI_Irecv(void* buffer, int, MPI_Datatype, int source, int tag, MPI_Comm,
+int MPI_Irecv(void* buffer, int bytes, MPI_Datatype, int source, int tag, MPI_Comm,
               MPI_Request* request) {
-  return answer(request, self->matcher.post(buffer, source, tag));
+  if (!is_face(bytes)) return answer(request, self->matcher.post(buffer, source, tag));
+  self->faces.receive(sluice::Bytes(static_cast<std::byte*>(buffer), bytes), source);
+  return answer(request, -bytes);  // which is all that its status needs
 }
 
 int MPI_Recv(void* buffer, int, MPI_Datatype, int source, int tag, MPI_Comm, MPI_Status* status) {
@@ -128,10 +138,14 @@ int MPI_Recv(void* buffer, int, MPI_Datatype, int source, int tag, MPI_Comm, MPI
 // It waits for all receives, as the main job does.
 int MPI_Waitall(int count, MPI_Request* requests, MPI_Status* statuses) {
   self->transport.flush();
+  self->faces.await_all();
   self->transport.await_receives();
   for (int i = 0; i < count; ++i) {
-    if (requests[i] != MPI_REQUEST_NULL)
+    if (requests[i] < 0) {
+      statuses[i].count_lo = -requests[i];
+    } else if (requests[i] != MPI_REQUEST_NULL) {
       fill_status(statuses[i], self->matcher.matched(requests[i]));
+    }
   }
   self->matcher.forget_receives_from(0);
   return MPI_SUCCESS;

@@ -1,7 +1,5 @@
 #include "floor/node.h"
 
-#include <arpa/inet.h>
-#include <netinet/tcp.h>
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
@@ -34,32 +32,8 @@ int fork_children(int count) {
   std::_Exit(0);
 }
 
-int new_socket() {
-  const auto made = static_cast<int>(must(socket(AF_INET, SOCK_STREAM, 0), "socket"));
-  const int on = 1;
-  const int room = 4 * kMiB;
-  must(setsockopt(made, SOL_SOCKET, SO_SNDBUF, &room, sizeof room), "SO_SNDBUF");
-  must(setsockopt(made, SOL_SOCKET, SO_RCVBUF, &room, sizeof room), "SO_RCVBUF");
-  must(setsockopt(made, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on), "TCP_NODELAY");
-  must(setsockopt(made, IPPROTO_TCP, TCP_CONGESTION, "reno", 4), "TCP_CONGESTION");
-  return made;
-}
-
-struct Listener {
-  int socket = new_socket();
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-
-  Listener() {
-    socklen_t length = sizeof address;
-    must(bind(socket, name(), length), "bind");
-    must(getsockname(socket, name(), &length), "getsockname");
-    must(listen(socket, SOMAXCONN), "listen");
-  }
-  sockaddr* name() { return reinterpret_cast<sockaddr*>(&address); }
-};
-
 // Each node dials those before it, and says which of their lanes the connection is.
-void open_lanes(Node& node, std::vector<Listener>& listeners) {
+void open_lanes(Node& node, const std::vector<Listener>& listeners) {
   node.poller = static_cast<int>(must(epoll_create1(0), "epoll_create1"));
   const auto adopt = [&](int lane, int socket) {
     node.lanes[lane].socket = socket;
@@ -67,16 +41,11 @@ void open_lanes(Node& node, std::vector<Listener>& listeners) {
     must(epoll_ctl(node.poller, EPOLL_CTL_ADD, socket, &event), "epoll_ctl");
   };
   for (int lane = 0; lane < node.index * kLanesPerPair; ++lane) {
-    const int socket = new_socket();
     const int lane_there = node.index * kLanesPerPair + lane % kLanesPerPair;
-    must(connect(socket, listeners[lane / kLanesPerPair].name(), sizeof(sockaddr_in)), "connect");
-    must(write(socket, &lane_there, sizeof lane_there), "write");
-    adopt(lane, socket);
+    adopt(lane, listeners[lane / kLanesPerPair].dial(lane_there));
   }
   for (int calls = (node.nodes - 1 - node.index) * kLanesPerPair; calls > 0; --calls) {
-    const int socket = accept(listeners[node.index].socket, nullptr, nullptr);
-    int lane = 0;
-    must(recv(socket, &lane, sizeof lane, MSG_WAITALL), "accept");
+    const auto [socket, lane] = listeners[node.index].answer();
     adopt(lane, socket);
   }
 }
@@ -93,13 +62,18 @@ void take_own_core(int rank) {
 }  // namespace
 
 Node start_job(int ranks, int nodes) {
-  std::vector<Listener> listeners(nodes);
+  const std::vector<Listener> listeners(nodes);
+  const std::size_t per_node = ranks / nodes;
   Node node{.nodes = nodes,
+            .listeners = std::vector<Listener>(ranks),
             .index = fork_children(nodes),
-            .ranks = shared_zeros<RankMemory>(ranks / nodes),
+            .ranks = shared_zeros<RankMemory>(per_node),
+            .faces = shared_zeros<LocalFace>(per_node * per_node),
             .lanes = shared_zeros<Lane>(listeners.size() * kLanesPerPair)};
   open_lanes(node, listeners);
   node.rank = node.index * node.per_node() + fork_children(node.per_node());
+  node.memory_of(node.rank).pid = getpid();
+  prctl(PR_SET_PTRACER, getppid());  // or Yama may keep the node's ranks from reading each other
   take_own_core(node.rank);
   return node;
 }

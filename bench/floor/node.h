@@ -13,12 +13,13 @@
 #include <vector>
 
 #include "base/types.h"
+#include "floor/sockets.h"
 
 namespace bench::floor {
 
 using sluice::ConstBytes, sluice::kKiB, sluice::kMiB;
 
-inline constexpr std::size_t kLargestMessage = 64 * kKiB;
+inline constexpr std::size_t kLargestMessage = 64 * kKiB;  // see faces.h for longer ones
 inline constexpr int kLanesPerPair = 4;
 
 inline long must(long result, const char* what) {
@@ -95,7 +96,14 @@ struct Lane {
   bool try_claim() { return !is_claimed.load() && !is_claimed.exchange(true); }
 };
 
+// A long message from one rank of a node to another.
+struct LocalFace {
+  std::atomic<const std::byte*> data;  // `copy`, or the sender's own buffer; null once it is taken
+  alignas(4096) std::array<std::byte, 256 * kKiB> copy;
+};
+
 struct RankMemory {
+  pid_t pid;
   MessageQueue<2048> inbox;
   alignas(4096) std::array<std::byte, 8 * kMiB> arena;
 };
@@ -103,15 +111,20 @@ struct RankMemory {
 // One rank's view of its node.
 struct Node {
   int nodes = 1;
+  std::vector<Listener> listeners;  // by rank
   int index = 0;
   int rank = 0;
   std::span<RankMemory> ranks;
+  std::span<LocalFace> faces;
   std::span<Lane> lanes;  // kLanesPerPair for each node, of which this one's are unused
   int poller = -1;        // an edge-triggered epoll set of the lanes' sockets
 
   int per_node() const { return static_cast<int>(ranks.size()); }
   int job_size() const { return nodes * per_node(); }
   RankMemory& memory_of(int some_rank) const { return ranks[some_rank % per_node()]; }
+  LocalFace& face(int source, int destination) const {
+    return faces[source % per_node() * per_node() + destination % per_node()];
+  }
 };
 
 // Forks the job, and returns in each of its ranks. The caller's own process exits with the job.

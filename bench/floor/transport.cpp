@@ -36,19 +36,10 @@ sluice::link::FrameTag tag_of(const Header& header, const std::byte* payload) {
   return sluice::link::gmac({}, {payload, header.bytes}, nonce);
 }
 
-void skip_sent(msghdr& message, std::size_t sent) {
-  for (; message.msg_iovlen > 0 && sent >= message.msg_iov->iov_len; --message.msg_iovlen) {
-    sent -= message.msg_iov++->iov_len;
-  }
-  if (sent == 0) return;
-  message.msg_iov->iov_base = static_cast<std::byte*>(message.msg_iov->iov_base) + sent;
-  message.msg_iov->iov_len -= sent;
-}
-
 }  // namespace
 
 void Transport::send(const void* payload, std::size_t bytes, int destination, int tag) {
-  SLUICE_CHECK(bytes <= kLargestMessage);  // the floor has no rendezvous
+  SLUICE_CHECK(bytes <= kLargestMessage);
   Message message{{static_cast<std::uint16_t>(node_.rank), static_cast<std::uint16_t>(destination),
                    next_numbers_[destination]++, tag, static_cast<std::uint32_t>(bytes)}};
   const int far_node = destination / node_.per_node();
@@ -125,7 +116,7 @@ bool Transport::write(Lane& lane) {
   for (msghdr message{.msg_iov = parts.data(), .msg_iovlen = count}; message.msg_iovlen > 0;) {
     const long sent = sendmsg(lane.socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
     if (sent >= 0 || errno != EAGAIN) {
-      skip_sent(message, must(sent, "sendmsg"));
+      skip_bytes(message, must(sent, "sendmsg"));
     } else if (!read_any_lane()) {
       stall();
     }
