@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "os/spin.h"
-#include "base/knob.h"
 
 namespace bench::floor {
 namespace {
@@ -56,10 +55,6 @@ void Faces::send(ConstBytes face, int destination) {
 void Faces::receive(sluice::Bytes face, int source) {
   peers_[source].in.rest = face;
   sources_.push_back(source);
-  if (KNOB("ST",0) && is_local(source) && face.size() > kFrameBytes) {
-    LocalFace& shared = node_.face(source, node_.rank);
-    shared.place = face.data(), shared.undone = face.size(), shared.left = face.size();
-  }
 }
 
 void Faces::await_all() {
@@ -69,15 +64,6 @@ void Faces::await_all() {
       return peers_[source].in.rest.empty();
     });
     std::erase_if(destinations_, [&](int destination) {
-      if (KNOB("ST",0) && is_local(destination) && sources_.empty()) {
-        LocalFace& shared = node_.face(node_.rank, destination);
-        const long end = shared.left > 0 ? shared.left.fetch_sub(KNOB("ST",0) * 1024) : 0, at = std::max(0L, end - KNOB("ST",0) * 1024);
-        if (end > 0) {
-          const iovec here{const_cast<std::byte*>(shared.data.load()) + at, size_t(end - at)}, there{shared.place + at, size_t(end - at)};
-          must(process_vm_writev(node_.memory_of(destination).pid, &here, 1, &there, 1, 0), "process_vm_writev");
-          if ((shared.undone -= end - at) == 0) shared.data = nullptr;
-        }
-      }
       if (is_local(destination)) return !node_.face(node_.rank, destination).data.load();
       write_frame(destination);
       return peers_[destination].out.rest.empty();
@@ -89,16 +75,6 @@ void Faces::await_all() {
 void Faces::take_local(int source) {
   LocalFace& shared = node_.face(source, node_.rank);
   const std::byte* const data = shared.data.load();
-  if (KNOB("ST",0) && peers_[source].in.rest.size() > kFrameBytes) {
-    const long end = data && shared.left > 0 ? shared.left.fetch_sub(KNOB("ST",0) * 1024) : 0, at = std::max(0L, end - KNOB("ST",0) * 1024);
-    if (end > 0) {
-      const iovec there{const_cast<std::byte*>(data) + at, size_t(end - at)}, here{shared.place + at, size_t(end - at)};
-      must(process_vm_readv(node_.memory_of(source).pid, &here, 1, &there, 1, 0), "process_vm_readv");
-      if ((shared.undone -= end - at) == 0) shared.data = nullptr;
-    }
-    if (shared.undone == 0) peers_[source].in.rest = {};
-    return;
-  }
   if (!data) return;
   const sluice::Bytes face = std::exchange(peers_[source].in.rest, {});
   if (data == shared.copy.data()) {

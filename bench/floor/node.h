@@ -99,8 +99,6 @@ struct Lane {
 // A long message from one rank of a node to another.
 struct LocalFace {
   std::atomic<const std::byte*> data;  // `copy`, or the sender's own buffer; null once it is taken
-  std::atomic<std::byte*> place;
-  std::atomic<long> left, undone;
   alignas(4096) std::array<std::byte, 256 * kKiB> copy;
 };
 

@@ -10,7 +10,6 @@
 #include <fstream>
 
 #include "base/types.h"
-#include "base/knob.h"
 
 namespace sluice {
 namespace {
@@ -66,7 +65,7 @@ void prepare_link_socket(int socket) {
 void prepare_rank_socket(int socket) {
   // A recovery waits for whatever the socket has accepted, so it accepts little that it cannot
   // send.
-  const int kMostUnsentBytes = KNOB("LW",128) * kKiB;
+  constexpr int kMostUnsentBytes = 128 * kKiB;
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsentBytes);
   // If this connection's path fails and the links' does not, a recovery must still end. Its ranks
   // cannot fall back during the stop, so the kernel gives the connection up for them.

@@ -9,7 +9,6 @@
 #include "rank/last_words.h"
 #include "rank/libfabric/fabric.h"
 #include "rank/spinning.h"
-#include "base/knob.h"
 
 namespace sluice {
 namespace {
@@ -310,7 +309,6 @@ void Engine::publish_pace() {
     if (status_is_due_.load()) publish_status();
     progressed = true;
   } else {
-    if (KNOB("TF",0) && inbox_.has_packet() && inbox_.next_header().kind == PacketKind::kMessage && inbox_.next_header().amount > 256 * kKiB && !has_enough()) connections_.on_attention(), connections_.look(), pump();
     progressed = read_inbox(has_enough);
     port_.on_inbox_read();
     if (progressed) connections_.on_packets();
@@ -403,10 +401,6 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
                            violation.what()));
     }
     inbox_.pop(*packet);
-    if (port_.rendezvous().take_long_read() && KNOB("RL",0)) {
-      if (KNOB("RL",0) >= 2) pump();
-      if (KNOB("RL",0) != 2) connections_.look(), pump();
-    }
   }
   if (packets > 0) inbox_.has_packet() ? inbox_.prefetch() : inbox_.rewind();
   return packets > 0;

@@ -8,7 +8,6 @@
 #include <cstring>
 
 #include "os/clock.h"
-#include "base/knob.h"
 
 namespace sluice {
 namespace {
@@ -31,7 +30,6 @@ void CopyChoice::on_copied(std::size_t bytes, Duration took) {
   mean = mean == 0 ? sample : (3 * mean + std::min(sample, 2 * mean)) / 4;
   ++copies_;
   const auto [through, past] = ns_per_byte_;
-  if (KNOB("NT",0)) return void(better_ = Way(KNOB("NT",0)-1));
   better_ = past > 0 && through > kLeastGain * past ? kPastCaches : kThroughCaches;
 }
 

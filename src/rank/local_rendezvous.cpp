@@ -1,14 +1,13 @@
 #include "rank/local_rendezvous.h"
-#include "base/knob.h"
 
 namespace sluice {
 namespace {
 
 // Longer than a wake-up takes, and than the gaps between the calls of one exchange.
-const Duration kPatience = std::chrono::microseconds(KNOB("PA",50));
+constexpr Duration kPatience = std::chrono::microseconds(50);
 constexpr std::size_t kWorthASystemCall = 16 * kKiB;
 // Between far cores both copies go through memory, which a machine full of halos soon saturates.
-const std::size_t kMostInFarHalos = KNOB("FH",1024) * kKiB;
+constexpr std::size_t kMostInFarHalos = kMiB;
 constexpr Duration kPatiencePerByte = std::chrono::nanoseconds(1);  // in an exchange
 constexpr Duration kMostExtraPatience = std::chrono::milliseconds(2);
 
@@ -104,8 +103,7 @@ bool LocalRendezvous::read(std::int32_t index, std::uint64_t address, Bytes out)
     if (!out.empty()) std::memmove(out.data(), reinterpret_cast<void*>(address), out.size());
     return true;
   }
-  if (KNOB("WAY",0) == 2) return false;
-  return has_read_long_ = out.size() >= kWorthASystemCall && (KNOB("WAY",0) || !accepts_help_from(index, out.size())) &&
+  return out.size() >= kWorthASystemCall && !accepts_help_from(index, out.size()) &&
          peer_memory_.read(attachment_.segment().board(index), address, out);
 }
 

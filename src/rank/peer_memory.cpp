@@ -4,9 +4,6 @@
 #include <sys/random.h>
 #include <sys/uio.h>
 
-#include "base/knob.h"
-#include "rank/inbox_copier.h"
-
 namespace sluice {
 
 PeerMemory::PeerMemory(const Attachment& attachment) : attachment_(attachment) {
@@ -20,19 +17,15 @@ PeerMemory::PeerMemory(const Attachment& attachment) : attachment_(attachment) {
 bool PeerMemory::read(const shm::RankBoard& owner, std::uint64_t address, Bytes out) {
   constexpr std::size_t kMostBytesAtOnce = 1024 * kMiB;  // the kernel stops short of 2 GiB
   while (is_allowed_ && !out.empty()) {
-    const std::size_t bounce = KNOB("BO", 0) * kKiB;
-    alignas(4096) static std::byte room[520 * kKiB];
-    const std::size_t bytes = std::min(out.size(), bounce ? bounce - address % 4096 : kMostBytesAtOnce);
-    std::byte* const place = bounce ? room + address % 4096 : out.data();
+    const std::size_t bytes = std::min(out.size(), kMostBytesAtOnce);
     std::uint64_t cookie = 0;
-    const std::array local{iovec{place, bytes}, iovec{&cookie, sizeof cookie}};
+    const std::array local{iovec{out.data(), bytes}, iovec{&cookie, sizeof cookie}};
     const std::array remote{iovec{reinterpret_cast<void*>(address), bytes},
                             iovec{reinterpret_cast<void*>(owner.cookie_address), sizeof cookie}};
     const ssize_t copied = process_vm_readv(owner.pid.load(), local.data(), 2, remote.data(), 2, 0);
     if (copied < 0 && (errno == EPERM || errno == ENOSYS)) is_allowed_ = false;
     if (copied != static_cast<ssize_t>(bytes + sizeof cookie) || cookie != owner.cookie)
       return false;
-    if (bounce) copy_past_caches({place, bytes}, out.first(bytes));
     out = out.subspan(bytes);
     address += bytes;
   }

@@ -11,7 +11,6 @@
 #include "base/check.h"
 #include "os/local_socket.h"
 #include "os/timer.h"
-#include "base/knob.h"
 
 namespace sluice {
 namespace {
@@ -21,7 +20,7 @@ constexpr ConnectionId kTheTimer = ~ConnectionId{0};
 constexpr std::size_t kMostPieces = 4;
 // How long the program may stay away before the watcher takes over. If nobody waits for this rank,
 // what arrives is better left in the sockets. See journal/real-programs.md.
-const Duration kAbsenceWhenAwaited = std::chrono::milliseconds(KNOB("WA",2));
+constexpr Duration kAbsenceWhenAwaited = std::chrono::milliseconds(2);
 constexpr Duration kAbsenceOtherwise = std::chrono::milliseconds(32);
 constexpr Duration kLivelyFor = std::chrono::milliseconds(64);
 
@@ -229,7 +228,7 @@ void SocketConnections::on_emptied(Socket& socket) {
   if (!std::exchange(socket.owes_acknowledgement, false)) return;
   // TCP would wait up to 40 ms for a reply to carry it, and a recovery would wait with it.
   const int on = 1;
-  if (KNOB("QA",1)) setsockopt(socket.fd.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
+  setsockopt(socket.fd.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
 }
 
 std::optional<std::size_t> SocketConnections::write(ConnectionId id,

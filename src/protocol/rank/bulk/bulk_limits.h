@@ -2,15 +2,14 @@
 #pragma once
 
 #include "protocol/common/rank_connections.h"
-#include "base/knob.h"
 
 namespace sluice {
 
 struct BulkLimits {
   // A shorter message gains more from sharing a system call with others than from saving copies.
-  std::size_t least_bytes = KNOB("LB",32) * kKiB;
+  std::size_t least_bytes = 32 * kKiB;
   // A frame is tagged and then copied, so it should stay in the core's own cache between the two.
-  std::size_t frame_bytes = KNOB("FR",256) * kKiB;
+  std::size_t frame_bytes = 256 * kKiB;
   // What a rank may have pushed on one connection that has not been received. 0: it never pushes.
   std::size_t push_window_bytes = kMiB;
   // Room for what all peers together push ahead of its receives, and how long that is kept.

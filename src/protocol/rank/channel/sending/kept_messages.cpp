@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/mark.h"
-#include "base/knob.h"
 
 namespace sluice {
 
@@ -29,7 +28,7 @@ bool KeptMessages::spare_copy_fits(const SendRequest& send) const {
   void* head = send.room_for_copy;
   if (copy_fits(send)) {
     chain = arena_.allocate(send.data.bytes);
-    if (!KNOB("KC",0) || send.data.bytes < KNOB("KC",0) * kKiB) arena_.for_each_piece(chain, send.data.bytes,
+    arena_.for_each_piece(chain, send.data.bytes,
                           [&](std::uint64_t offset, Bytes piece) { data.read(offset, piece); });
     head = arena_.head(chain);
   } else {

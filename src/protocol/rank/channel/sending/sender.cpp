@@ -2,7 +2,6 @@
 
 #include "base/mark.h"
 #include "protocol/rank/base/window_traffic.h"
-#include "base/knob.h"
 
 namespace sluice {
 
@@ -15,7 +14,7 @@ Sender::Sender(const EndpointConfig& config, Port& port, Channels& channels, con
       kept_(config, channels) {}
 
 bool Sender::is_rendezvous(const SendRequest& send) const {
-  return send.mode == SendMode::kSynchronous || (KNOB("RV",0) && send.data.bytes >= 32 * kKiB && port_.is_local(send.destination)) || send.data.bytes > max_payload_;
+  return send.mode == SendMode::kSynchronous || send.data.bytes > max_payload_;
 }
 
 void Sender::prepare(const SendRequest& send) {
