@@ -1,6 +1,5 @@
-// Moves the messages that are too long for Transport. In the main job those are only the faces of a
-// halo, one each way between two neighbours and of a known length. So they need no envelope, no
-// matching and no clear-to-send.
+// Moves the faces of a long halo. One goes each way between two neighbours, its receive is posted
+// first, and its length is known. So it needs no envelope, no matching and no clear-to-send.
 //
 // Between nodes a face goes from buffer to buffer on a socket of its own, with a tag for each
 // frame. Within a node it goes in the way that journal/halos.md found fastest for its length.
@@ -14,11 +13,14 @@ namespace bench::floor {
 
 class Faces {
  public:
+  static constexpr std::size_t kLeastBytes = 32 * kKiB;
+
   explicit Faces(const Node& node)
       : node_(node), copier_(node.per_node()), peers_(node.job_size()) {}
 
   void send(ConstBytes face, int destination);
   void receive(sluice::Bytes face, int source);
+  bool awaits(int source) const { return !peers_[source].in.rest.empty(); }
   // Until all that were begun have been sent and received.
   void await_all();
 

@@ -75,7 +75,7 @@ void fill_status(MPI_Status& status, const Header& header) {
   status.count_lo = static_cast<int>(header.bytes);
 }
 
-bool is_face(std::size_t bytes) { return bytes > kLargestMessage; }
+bool is_face(std::size_t bytes) { return bytes >= Faces::kLeastBytes; }
 
 int answer(int* out, int value) {
   *out = value;
@@ -115,7 +115,7 @@ double MPI_Wtime() {
 
 int MPI_Isend(const void* buffer, int bytes, MPI_Datatype, int destination, int tag, MPI_Comm,
               MPI_Request* request) {
-  if (is_face(bytes)) {
+  if (self->faces.awaits(destination)) {
     self->faces.send(ConstBytes(static_cast<const std::byte*>(buffer), bytes), destination);
   } else {
     self->transport.send(buffer, bytes, destination, tag);

@@ -19,7 +19,7 @@ namespace bench::floor {
 
 using sluice::ConstBytes, sluice::kKiB, sluice::kMiB;
 
-inline constexpr std::size_t kLargestMessage = 64 * kKiB;  // see faces.h for longer ones
+inline constexpr std::size_t kLargestMessage = 64 * kKiB;  // except for faces
 inline constexpr int kLanesPerPair = 4;
 
 inline long must(long result, const char* what) {
