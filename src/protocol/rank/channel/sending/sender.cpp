@@ -201,11 +201,11 @@ bool Sender::fits_its_envelope(const OutgoingMessage& message) const {
 inline void Sender::fill(const Channel& channel, const OutgoingMessage& message,
                          std::uint64_t offset, Bytes payload) {
   constexpr std::size_t kLongPayloadBytes = 16 * kKiB;
-  if (payload.size() < kLongPayloadBytes || !message.is_read_from_program() ||
-      message.request->data.layout) {
+  const SendRequest* const send = message.request;
+  if (payload.size() < kLongPayloadBytes || !send || send->displaced_copy || send->data.layout) {
     return kept_.read(message, offset, payload);
   }
-  port_.fill(channel.peer, {message.request->data.base + offset, payload.size()}, payload);
+  port_.fill(channel.peer, {send->data.base + offset, payload.size()}, payload);
 }
 
 void Sender::on_ack(Channel& channel, std::uint32_t next_expected) {
