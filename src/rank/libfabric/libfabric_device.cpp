@@ -143,7 +143,7 @@ std::optional<rdma::Region> LibfabricDevice::expose(std::size_t place, RankId re
     return std::nullopt;
   }
   const Bytes copy = staging_.bytes().subspan(place * kLimits.piece_bytes, piece.size());
-  std::ranges::copy(piece, copy.begin());
+  std::copy_n(piece.data(), piece.size(), copy.begin());
   if (serving_->register_memory(place, copy, FI_REMOTE_READ) != 0) return std::nullopt;
   readers_[place] = reader;
   return serving_->region_of(place, copy);

@@ -30,7 +30,8 @@ class Port {
   virtual void commit(const PacketHeader& header) = 0;
   // Between those two, fills a long payload. A real port may know a faster way than a plain copy.
   virtual void fill(RankId /*destination*/, ConstBytes data, Bytes payload) {
-    std::ranges::copy(data, payload.begin());
+    // Not std::ranges::copy, which GCC 12 turns into a loop over bytes if its source is const.
+    std::copy_n(data.data(), data.size(), payload.begin());
   }
   // A port may gather packets until the rank waits or leaves its call. This sends them now.
   virtual void flush() {}
