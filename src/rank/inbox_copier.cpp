@@ -30,7 +30,7 @@ void CopyChoice::on_copied(std::size_t bytes, Duration took) {
   mean = mean == 0 ? sample : (3 * mean + std::min(sample, 2 * mean)) / 4;
   ++copies_;
   const auto [through, past] = ns_per_byte_;
-  better_ = past > 0 && through > kLeastGain * past ? kPastCaches : kThroughCaches;
+  better_ = past > 0 && through > least_gain_ * past ? kPastCaches : kThroughCaches;
 }
 
 InboxCopier::InboxCopier(std::int32_t local_ranks)

@@ -23,6 +23,11 @@ TEST(CopyChoice, ASmallGainIsNoReasonToGoPastTheCaches) {
   EXPECT_EQ(copies_past_caches(choice, Duration(120), Duration(100)), 10);
 }
 
+TEST(CopyChoice, GoesPastTheCachesForAsSmallAGainAsItWasGiven) {
+  CopyChoice choice(1.1F);
+  EXPECT_GT(copies_past_caches(choice, Duration(120), Duration(100)), 130);
+}
+
 TEST(CopyChoice, FollowsAPeerThatMovesAwayAndBack) {
   CopyChoice choice(1.5);
   copies_past_caches(choice, Duration(50), Duration(100));

@@ -2,6 +2,7 @@
 #include <pthread.h>
 
 #include "scripted_endpoint.h"
+#include "side.h"
 
 namespace sluice::testing {
 namespace {
@@ -20,6 +21,19 @@ class Sending : public ScriptedEndpoint {
     return sends;
   }
 };
+
+TEST(LongEagerMessage, IsCopiedInTheWayThatThePortChooses) {
+  Side sender(0), receiver(1);
+  std::vector<std::byte> sent(48 * kKiB, std::byte{7}), received(sent.size());
+  ReceiveRequest receive{.pattern = {.source = 0}, .buffer = {received.data(), received.size()}};
+  SendRequest send{.destination = 1, .data = {sent.data(), sent.size()}};
+  receiver.endpoint.start(receive);
+  sender.endpoint.start(send);
+  while (sender.pass_to(receiver) || receiver.pass_to(sender)) {
+  }
+  EXPECT_EQ(received, sent);
+  EXPECT_EQ(sender.bytes_filled_by_port, sent.size());
+}
 
 TEST_F(Sending, AckLetsGoOfExactlyWhatItCovers) {
   const std::array sends{&send(0), &send(0), &send(0)};

@@ -35,6 +35,10 @@ class Side : private Port {
     queries += header.kind == PacketKind::kQuery;
     sent_.emplace_back(header, payload_);
   }
+  void fill(RankId destination, ConstBytes data, Bytes payload) override {
+    bytes_filled_by_port += data.size();
+    Port::fill(destination, data, payload);
+  }
   bool is_local(RankId) const override { return false; }
   bool is_closed(RankId) const override { return false; }
   void set_closed(bool) override {}
@@ -49,6 +53,7 @@ class Side : private Port {
  public:
   Endpoint endpoint;
   int queries = 0;
+  std::size_t bytes_filled_by_port = 0;
 };
 
 }  // namespace sluice::testing
