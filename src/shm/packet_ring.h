@@ -274,9 +274,7 @@ class PacketRing {
     const std::uint32_t size = readers_size_.load();
     if (bytes > kMaxPayload || size == 0) return;
     const Bytes payload = payload_of(cell, after(head, bytes, size), bytes, size);
-    constexpr int kSecondLevel = 2;  // the first is too small for it and the program's data
-    for (std::size_t at = 0; at < std::min(bytes, 32 * kKiB); at += kCacheLine)
-      __builtin_prefetch(&payload[at], 0, kSecondLevel);
+    prefetch_message(payload.first(std::min<std::uint64_t>(bytes, kMostBytesPrefetched)));
   }
   // If the ring is empty, has the next payload start at its beginning. A rank that keeps up then
   // stays within its first pages, and only a busy one pays for the ring's size.

@@ -60,6 +60,18 @@ struct Endpoint::Parts final : BulkPath::Owner {
     channels.note_output(channel);
   }
 
+  // False if the message has to go through the inbox, like any other rank's.
+  bool send_to_self(SendRequest& send) {
+    Channel& channel = channels.get(self, lane_of(send.context));
+    if (!receiver.has_all_from_self(channel)) return false;
+    if (receiver.take_from_self(channel, send)) return true;
+    if (sender.is_rendezvous(send) || send.room_for_copy ||
+        !receiver.store_from_self(channel, send))
+      return false;
+    sender.on_stored_by_self(channel, send);
+    return true;
+  }
+
   template <class Step>
   [[gnu::always_inline]] auto in_full(const Step& step) const {
     try {
@@ -109,7 +121,7 @@ void Endpoint::start(SendRequest& send) {
   ++parts_->sends_started;
   if (lane_of(send.context) == Lane::kCollective) parts_->receiver.on_collective();
   parts_->in_full([&] {
-    if (send.destination == parts_->self && parts_->receiver.take_from_self(send)) {
+    if (send.destination == parts_->self && parts_->send_to_self(send)) {
       parts_->has_sent_to_self = true;
     } else {
       parts_->sender.start(send);

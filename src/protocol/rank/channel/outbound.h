@@ -123,6 +123,12 @@ class SendQueue {
   // Receivers acknowledge lazily. This has the receiver asked to do it now.
   void request_ack() { ack_request_is_due_ = true; }
   bool send_ack_request(SendPacket send) { return !ack_request_is_due_ || ask_for_ack(send); }
+  // The same, but only once nothing is unsent. Call the second then.
+  void put_off_ack_request(bool is_put_off) { ack_request_is_put_off_ = is_put_off; }
+  bool send_put_off_ack_request(SendPacket send) {
+    if (std::exchange(ack_request_is_put_off_, false) && has_in_flight()) request_ack();
+    return send_ack_request(send);
+  }
 
  private:
   using Place = OutgoingMessage::Place;
@@ -143,6 +149,7 @@ class SendQueue {
   std::uint32_t unannounced_ = 0;  // they are the newest of those in flight
   bool announcement_is_due_ = false;
   bool ack_request_is_due_ = false;
+  bool ack_request_is_put_off_ = false;
 };
 
 // The cancelled sends that the receiver must be asked to forget. The receiver has room to note only

@@ -1,6 +1,7 @@
 #include "protocol/rank/channel/receiving/matcher.h"
 
 #include "base/mark.h"
+#include "base/prefetch.h"
 
 namespace sluice {
 namespace {
@@ -105,6 +106,15 @@ void Matcher::unlink(UnexpectedMessage& message) {
   if (queues.stock_ > 0) --queues.stock_;
   queues.unexpected_.erase(message);
   unexpected_[index(lane)].erase(message);
+}
+
+void Matcher::prefetch(const UnexpectedMessage& message) const {
+  __builtin_prefetch(message.in_lane.next);
+  __builtin_prefetch(message.in_channel.next);
+  if (message.id != 0) return;  // an envelope
+  pool_.for_each_piece(message.slots,
+                       std::min<std::uint64_t>(message.envelope.bytes, kMostBytesPrefetched),
+                       [](std::uint64_t, Bytes piece) { prefetch_message(piece); });
 }
 
 void Matcher::copy_out(const UnexpectedMessage& message, const Buffer& buffer) const {

@@ -43,6 +43,8 @@ class Matcher {
                                             std::uint64_t sequence);
   // Out of the queue, but still in its slots.
   void unlink(UnexpectedMessage& message);
+  // For the one that is likely to be received next. A pool is far larger than the caches.
+  void prefetch(const UnexpectedMessage& message) const;
   void copy_out(const UnexpectedMessage& message, const Buffer& buffer) const;
   void release(UnexpectedMessage& message) { pool_.release(message.slots); }
 

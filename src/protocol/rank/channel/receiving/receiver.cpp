@@ -42,8 +42,13 @@ Receiver::Receiver(const EndpointConfig& config, Port& port, Channels& channels,
 void Receiver::start(ReceiveRequest& receive) {
   grants_.on_receive_started(receive.pattern);
   if (UnexpectedMessage* message = matcher_.earliest_unexpected(receive.pattern)) {
+    const bool is_wildcard = receive.pattern.source == kAnySource;
+    const UnexpectedMessage* next = (is_wildcard ? message->in_lane : message->in_channel).next;
+    if (next && !receive.pattern.admits(next->envelope.context, next->envelope.tag)) next = nullptr;
     matcher_.unlink(*message);
-    return consume(*message, receive);
+    consume(*message, receive);
+    if (next) matcher_.prefetch(*next);
+    return;
   }
   receive.entry.pattern = receive.pattern;
   receive.entry.receive = &receive;
@@ -61,13 +66,13 @@ void Receiver::start(ReceiveRequest& receive, const ClaimedMessage& message) {
   delivery_.from_sender(receive, message.envelope, message.id, 0);
 }
 
-bool Receiver::take_from_self(SendRequest& send) {
-  Channel& channel = channels_.get(send.destination, lane_of(send.context));
+bool Receiver::has_all_from_self(const Channel& channel) const {
   const SendQueue& earlier = channel.out.queue;
-  if (earlier.oldest_unsent() || earlier.next_sequence() != channel.in.acks.next_expected() ||
-      !episode_.held().empty()) {
-    return false;
-  }
+  return !earlier.oldest_unsent() && earlier.next_sequence() == channel.in.acks.next_expected() &&
+         episode_.held_count() == 0;
+}
+
+bool Receiver::take_from_self(Channel& channel, SendRequest& send) {
   const Envelope envelope{channel.peer, send.context, send.tag, send.stamp, send.data.bytes};
   ReceiveRequest* const receive = matcher_.earliest_receive(channel, envelope);
   if (!receive || (send.data.layout && receive->buffer.layout)) return false;
@@ -77,6 +82,22 @@ bool Receiver::take_from_self(SendRequest& send) {
                    : receive->buffer.write(0, {send.data.base, bytes});
   delivery_.complete(*receive, envelope);
   mark_done(send);
+  return true;
+}
+
+bool Receiver::store_from_self(Channel& channel, const SendRequest& send) {
+  const std::uint64_t slots = SlotArena::slots_for(send.data.bytes);
+  if (send.data.layout || !grants_.admits(channel.lane, slots, episode_.is_running())) return false;
+  if (is_for_window_server(send.context, send.tag)) return false;  // its packet wakes the server
+  demand_.on_arrival(slots);
+  PacketHeader header{.kind = PacketKind::kMessage,
+                      .source = channel.peer,
+                      .context = send.context,
+                      .tag = send.tag,
+                      .sequence = channel.in.acks.next_expected()};
+  header.amount = send.data.bytes;
+  header.stamp = send.stamp;
+  accept(channel, header, {send.data.base, send.data.bytes}, nullptr);
   return true;
 }
 

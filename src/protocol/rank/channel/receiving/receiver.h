@@ -30,8 +30,11 @@ class Receiver {
   void start(ReceiveRequest& receive);
   void start(ReceiveRequest& receive, const ClaimedMessage& message);
   void cancel(ReceiveRequest& receive);
-  // Copies a send from this rank straight into a posted receive, if it is that message's turn.
-  bool take_from_self(SendRequest& send);
+  // If the first holds for this rank's channel to itself, its next send needs no packet. The second
+  // copies it into a posted receive. Failing that, the third puts an eager one into the pool.
+  bool has_all_from_self(const Channel& channel) const;
+  bool take_from_self(Channel& channel, SendRequest& send);
+  bool store_from_self(Channel& channel, const SendRequest& send);
   std::optional<Envelope> probe(const Pattern& pattern, WaitMode wait_mode);
   void prepare_claim() { claims_.reserve(); }
   std::optional<ClaimedMessage> claim(const Pattern& pattern, WaitMode wait_mode);

@@ -23,9 +23,7 @@ void Sender::prepare(const SendRequest& send) {
   if (is_rendezvous(send) || send.data.bytes >= least_pushed_bytes_) kept_.reserve_id();
 }
 
-void Sender::start(SendRequest& send) {
-  Channel& channel = channels_.get(send.destination, lane_of(send.context));
-  Outbound& out = channel.out;
+inline void Sender::describe_message(SendRequest& send) const {
   OutgoingMessage& message = send.message;
   message.request = &send;
   message.context = send.context;
@@ -34,6 +32,13 @@ void Sender::start(SendRequest& send) {
   message.bytes = send.data.bytes;
   SLUICE_CHECK(message.bytes >> kAmountBits == 0);
   message.rendezvous = is_rendezvous(send);
+}
+
+void Sender::start(SendRequest& send) {
+  Channel& channel = channels_.get(send.destination, lane_of(send.context));
+  Outbound& out = channel.out;
+  OutgoingMessage& message = send.message;
+  describe_message(send);
   if (message.bytes >= least_pushed_bytes_ && push(channel, send)) return;
   // An eager message may be copied at any time, so no path may read its buffer.
   if (message.rendezvous) paths_.expose(send);
@@ -79,6 +84,15 @@ void Sender::start(SendRequest& send) {
   unacknowledged_.include(channel);
   mark_done(send);
   return true;
+}
+
+// It needs no copy. Its number still lets a cancel find it in the pool.
+void Sender::on_stored_by_self(Channel& channel, SendRequest& send) {
+  on_ack(channel, channel.out.queue.next_sequence());
+  describe_message(send);
+  channel.out.queue.number(send.message);
+  send.message.place = Place::kFinished;
+  mark_done(send);
 }
 
 // A collective's receives are all waited for, so its lane needs none.
@@ -133,24 +147,28 @@ bool Sender::send_messages(Channel& channel) {
   return hold.is_held() || transmit_unsent(channel);
 }
 
+// Messages queue up when their receiver is the bottleneck, so it is asked for an acknowledgement
+// only behind the last of them. Its lazy ones complete the earlier sends meanwhile.
 bool Sender::transmit_unsent(Channel& channel) {
   SendQueue& queue = channel.out.queue;
   while (OutgoingMessage* message = queue.oldest_unsent()) {
     const bool program_waits = message->copy == kNoSlot && message != about_to_be_copied_;
-    const bool wants_ack = !message->rendezvous && (program_waits || kept_.has_waiting());
+    const bool needs_ack = !message->rendezvous && (program_waits || kept_.has_waiting());
+    const bool wants_ack = needs_ack && message == queue.newest_unsent();
     PacketHeader header{.kind = PacketKind::kMessage, .sequence = queue.next_sequence()};
     if (wants_ack) header.flags |= kWantsAck;
     if (wants_ack || message->rendezvous) header.urgency = Urgency::kUrgent;
     if (!send_message(channel, *message, header, !message->rendezvous)) return false;
 
     queue.transmit_oldest();
-    if (wants_ack) {
+    if (needs_ack) queue.put_off_ack_request(!wants_ack);
+    if (needs_ack) {
       unacknowledged_.exclude(channel);
     } else {
       unacknowledged_.include(channel);
     }
   }
-  return true;
+  return queue.send_put_off_ack_request(channels_.sending_on(channel));
 }
 
 // The receiver needs to know this to tell how much more a larger pool would have been sent.

@@ -27,6 +27,9 @@ class Sender {
 
   void prepare(const SendRequest& send);
   void start(SendRequest& send);
+  bool is_rendezvous(const SendRequest& send) const;
+  // In place of start(), for a send that this rank has put into its own pool.
+  void on_stored_by_self(Channel& channel, SendRequest& send);
   void cancel(SendRequest& send);
   static bool is_cancelling(const Outbound& out);
   void flush_for_the_last_time();
@@ -54,7 +57,7 @@ class Sender {
  private:
   using Place = OutgoingMessage::Place;
 
-  bool is_rendezvous(const SendRequest& send) const;
+  void describe_message(SendRequest& send) const;
   bool fits_its_envelope(const OutgoingMessage& message) const;
   bool push(Channel& channel, SendRequest& send);
   bool send_at_once(Channel& channel, SendRequest& send);

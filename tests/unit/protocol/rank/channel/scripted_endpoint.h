@@ -54,11 +54,14 @@ class ScriptedEndpoint : public ::testing::Test, private Port {
   }
 
   std::vector<PacketHeader> sent;
+  std::size_t room_for_packets = SIZE_MAX;
   int alerts = 0;
   Time clock = Time{} + std::chrono::hours(1);
 
  private:
   std::optional<Bytes> reserve(RankId, std::size_t bytes) override {
+    if (room_for_packets == 0) return std::nullopt;
+    --room_for_packets;
     return Bytes(payload_).first(bytes);
   }
   void commit(const PacketHeader& header) override { sent.push_back(header); }

@@ -45,6 +45,30 @@ TEST_F(Sending, AckLetsGoOfExactlyWhatItCovers) {
   }
 }
 
+TEST_F(Sending, OnlyTheLastOfTheQueuedMessagesAsksForAnAck) {
+  room_for_packets = 0;
+  for (const Tag tag : {0, 1, 2}) send(tag);
+  for (const bool is_last : {false, false, true}) {
+    room_for_packets = 1;
+    ASSERT_EQ(pump(), Kinds{kMessage});
+    EXPECT_EQ(sent[0].has(kWantsAck), is_last);
+  }
+  room_for_packets = 1;
+  EXPECT_EQ(pump(), Kinds{});
+}
+
+TEST_F(Sending, AnAckIsStillAskedForIfTheLastQueuedMessageIsCancelled) {
+  room_for_packets = 0;
+  send(0);
+  SendRequest& last = send(1);
+  room_for_packets = 1;
+  EXPECT_EQ(pump(), Kinds{kMessage});
+  endpoint.cancel(last);
+  EXPECT_EQ(pump(), Kinds{});
+  room_for_packets = 2;
+  EXPECT_EQ(pump(), Kinds{kAckRequest});
+}
+
 TEST_F(Sending, RepliesAreRefusedBeforeAnythingWasSent) {
   for (const PacketKind kind : {kReject, kGrant, kQuery, kTake, kClearToSend, kCancelAck}) {
     EXPECT_THROW(feed({.kind = kind, .id = 1}), ProtocolViolation);
