@@ -1,3 +1,4 @@
+#include "base/trial.h"
 #include "os/spin.h"
 
 #include <sched.h>
@@ -81,7 +82,7 @@ bool Spin::goes_on(Time now) {
   const Duration limit = history_.spin_limit(now);
   has_given_up_ |= now - began_ > limit;
   if (has_given_up_) return false;
-  if (limit > WaitHistory::kShortSpin && now - began_ >= kYieldsAfter) {
+  if (limit > WaitHistory::kShortSpin && now - began_ >= kYieldsAfter && !(kTrial & 32)) {
     const Time before = os::now();  // the caller's reading may be from before its own work
     sched_yield();
     if (see(os::now())) history_.on_yield(before, last_seen_);
