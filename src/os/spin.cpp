@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "os/spin.h"
 
 #include <sched.h>
@@ -82,7 +81,7 @@ bool Spin::goes_on(Time now) {
   const Duration limit = history_.spin_limit(now);
   has_given_up_ |= now - began_ > limit;
   if (has_given_up_) return false;
-  if (limit > WaitHistory::kShortSpin && now - began_ >= kYieldsAfter && !(kTrial & 32)) {
+  if (limit > WaitHistory::kShortSpin && now - began_ >= kYieldsAfter) {
     const Time before = os::now();  // the caller's reading may be from before its own work
     sched_yield();
     if (see(os::now())) history_.on_yield(before, last_seen_);

@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "rank/engine.h"
 
 #include <fmt/format.h>
@@ -202,28 +201,6 @@ Runtime::Moment Engine::moment_of_rest() {
 void Engine::yield_after_poll() {
   const shm::CoreSupply cores = attachment_.facts().cores;
   if (cores == shm::CoreSupply::kForAll) return;
-  if ((kTrial & 128) && cores == shm::CoreSupply::kForRanks && machine_.agent_runs_on.load() != 0) {
-    static Time last, began;
-    const Time now = os::now();
-    if (now - last > std::chrono::microseconds(2)) began = now;
-    last = now;
-    if (now - began > std::chrono::microseconds(2)) {
-      const int core = sched_getcpu() + 1;
-      shm::show_core(board_.waits_on, core);
-      if (attachment_.segment().agent_may_wait_for(core) ||
-          ((kTrial & 256) && machine_.agent_runs_on.load() == core) || (kTrial & 512)) {
-        mutex_.unlock();
-        board_.packets_awaited.store(1);
-        const os::Doorbell::Ticket ticket = board_.program_bell.arm();
-        if (!inbox_.has_packet()) board_.program_bell.sleep(ticket, std::chrono::microseconds(50));
-        mutex_.lock();
-        last = os::now();
-      }
-      return;
-    }
-    shm::show_core(board_.waits_on, 0);
-    return;
-  }
   if (cores == shm::CoreSupply::kForRanks &&
       !poll_yields_.is_due(!machine_.agent_asleep.load(std::memory_order_relaxed), os::now)) {
     return;

@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "shm/shared_lane_wire.h"
 
 #include <sys/socket.h>
@@ -57,7 +56,7 @@ std::optional<std::size_t> SharedLaneWire::read(int slot, Bytes room) {
   lane.peeked_bytes = peeks ? *bytes : 0;
   const std::size_t fresh = *bytes - seen.size();
   if (fresh > 0) {
-    lane.is_unanswered.store(fresh <= kLongestWorthAPeek || (kTrial & 16), std::memory_order_relaxed);
+    lane.is_unanswered.store(fresh <= kLongestWorthAPeek, std::memory_order_relaxed);
   } else if (lane.peeked_bytes > 0 && !discard()) {
     return std::nullopt;
   }

@@ -3,7 +3,6 @@
 
 #include <bit>
 
-#include "base/trial.h"
 #include "protocol/common/job_settings.h"
 #include "protocol/common/packet.h"
 #include "protocol/common/pool_pressure.h"
@@ -60,7 +59,6 @@ struct LaneLimits {
     if (limits.slots == peers * width) limits.messages_to_open = 4;  // none can take another's slot
     limits.window_bytes =
         std::clamp<std::uint64_t>(job.pool_bytes / 128, 32 * kKiB, limits.window_bytes);
-    if (kTrial & 2) limits.ring_bytes = 128 * kKiB, limits.window_bytes = 60 * kKiB;
     return limits;
   }
 };

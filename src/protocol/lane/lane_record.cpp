@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "protocol/lane/lane_record.h"
 
 #include <sodium.h>
@@ -19,7 +18,6 @@ link::Nonce nonce_of(LaneCredit credit) {
 }
 
 ConstBytes tagged_part(const LaneRecord& record, std::size_t payload_bytes) {
-  if (kTrial & 8) payload_bytes = 0;
   return {reinterpret_cast<const std::byte*>(&record.header), sizeof record.header + payload_bytes};
 }
 

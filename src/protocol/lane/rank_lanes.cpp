@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "protocol/lane/rank_lanes.h"
 
 #include "base/mark.h"
@@ -113,17 +112,14 @@ void RankLanes::write_committed() {
   const std::uint64_t lanes = std::exchange(committed_to_, 0);
   const bool is_first = has_waited_.load(std::memory_order_relaxed);
   has_waited_.store(false, std::memory_order_relaxed);
-  static std::uint64_t seen = 0;
-  if (is_first) seen = 0;
-  const bool is_new = (std::exchange(seen, seen | lanes) & lanes) == 0;
-  const bool writes = std::has_single_bit(lanes) && (is_first || ((kTrial & 4) && is_new) || board_.helpers.load() == 0);
+  const bool writes = std::has_single_bit(lanes) && (is_first || board_.helpers.load() == 0);
   if (!writes || pump_.write_some(lanes) == 0) board_.unsent.add_all(lanes);
   see_to_unsent();
 }
 
 bool RankLanes::put_off_flush() {
   board_.offered.add_all(committed_to_);
-  return board_.agent_ticks.load() && !(kTrial & 64);
+  return board_.agent_ticks.load();
 }
 
 std::optional<std::uint64_t> RankLanes::attend(Caller caller) {

@@ -1,4 +1,3 @@
-#include "base/trial.h"
 #include "protocol/rank/collective/reducing/short_reductions.h"
 
 #include "protocol/rank/collective/moving/spread.h"
@@ -115,8 +114,7 @@ Step reduce_short(Operation& op, View input, View output, Reduction& reduction, 
 }
 
 Step allreduce_short(Operation& op, View input, View output, Reduction& reduction) {
-  if ((op.team().sites() == 1 && op.size() <= op.tuning().doubling_ranks) ||
-      ((kTrial & 1) && op.team().sites() == op.size())) {
+  if (op.team().sites() == 1 && op.size() <= op.tuning().doubling_ranks) {
     return allreduce_by_doubling(op, input, output, reduction);
   }
   return allreduce_by_tree(op, input, output, reduction);
