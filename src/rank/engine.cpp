@@ -198,32 +198,9 @@ Runtime::Moment Engine::moment_of_rest() {
   return can_rest ? moment_.load() : Runtime::kNoMoment;
 }
 
-// Only a packet in the inbox ends the nap early, so a rank that has sockets to poll takes none.
-bool Engine::nap_for_agent() {
-  const std::int32_t core = machine_.agent_runs_on.load(std::memory_order_relaxed);
-  if (core == 0 || core != sched_getcpu() + 1 || mutex_.threads_in_calls() != 1) return false;
-  if (port_.remote().lanes().has_any() || connections_.is_awaited() || rdma_) return false;
-  static const int kTrial = getenv("X") ? atoi(getenv("X")) : 0;
-  const Time now = os::now();
-  if (!poll_yields_.nap_is_due(kTrial & 1 ? Time{} + (now - Time{}) / 2 : now)) return kTrial & 2;
-  shm::show_core(board_.waits_on, core);
-  board_.packets_awaited.store(1);
-  mutex_.unlock();
-  const os::Doorbell::Ticket ticket = board_.program_bell.arm();
-  if (!inbox_.has_packet() && !board_.needs_attention.load()) {
-    board_.program_bell.sleep(ticket, PollYields::kNap);
-  }
-  mutex_.lock();
-  if (!(kTrial & 4)) shm::show_core(board_.waits_on, 0);
-  return true;
-}
-
 void Engine::yield_after_poll() {
   const shm::CoreSupply cores = attachment_.facts().cores;
   if (cores == shm::CoreSupply::kForAll) return;
-  if (cores == shm::CoreSupply::kForRanks && nap_for_agent()) return;
-  static const bool kNeverYields = getenv("X") && (atoi(getenv("X")) & 8);
-  if (kNeverYields) return;
   if (cores == shm::CoreSupply::kForRanks &&
       !poll_yields_.is_due(!machine_.agent_asleep.load(std::memory_order_relaxed), os::now)) {
     return;

@@ -142,7 +142,6 @@ class Engine {
   bool send_what_is_due(bool progressed);
   void publish_pace();
   std::unique_ptr<libfabric::Fabric> open_rdma() const;
-  bool nap_for_agent();
   void yield_after_poll();
   void leave_rdma();
   [[noreturn]] void on_out_of_memory() const;

@@ -80,9 +80,6 @@ class SocketConnections final : public RankConnections {
     bool awaits_them_ = false;
   };
 
-  bool is_awaited() const {
-    return outlook_.is_waiting || outlook_.can_go_on || outlook_.senders_wait;
-  }
   int thread_count() const { return watcher_ && watcher_->is_running() ? 1 : 0; }
   // After MPI_Finalize.
   void shut_down();
@@ -101,6 +98,9 @@ class SocketConnections final : public RankConnections {
   void start();
   bool needs_polling() const {
     return is_usable_ && (is_lively_ || outlook_.is_waiting || !watcher_->is_on());
+  }
+  bool is_awaited() const {
+    return outlook_.is_waiting || outlook_.can_go_on || outlook_.senders_wait;
   }
   void arrange_watch();
   void put_off_watcher(Duration delay, Time now);

@@ -55,7 +55,6 @@ class RankLanes {
   void see_to_unsent();
   void on_inbox_room();
 
-  bool has_any() const { return pump_.held_slots() != 0; }
   std::uint64_t packets_delivered() const { return pump_.packets_delivered(); }
 
  private:
