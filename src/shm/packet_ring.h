@@ -281,8 +281,12 @@ class PacketRing {
   void rewind() {
     Position head = head_.load(std::memory_order_relaxed);
     const std::uint32_t size = readers_size_.load();
-    // Any sooner, and a writer finds the lines still in the reader's cache, which is slower.
-    if (size == 0 || offset_of(head.bytes, size) < size / 4) return;
+    // In laps of under a quarter, a writer finds the lines still in the reader's cache, which is
+    // slower. But a new page costs every writer a fault, so each lap adds only one.
+    constexpr std::uint32_t kPage = 4 * kKiB;
+    const std::uint32_t lap = std::min(lap_bytes_ + kPage, size / 4);
+    if (size == 0 || offset_of(head.bytes, size) < std::max(lap, kPage)) return;
+    lap_bytes_ = lap;
     const Position start{head.cells, head.bytes + (size - offset_of(head.bytes, size))};
     if (tail_.compare_exchange(head, start)) head_.store(start);
   }
@@ -418,6 +422,7 @@ class PacketRing {
   // its last use of the packet. Writers may then reuse that room.
   alignas(2 * kCacheLine) Scrambled<Position, 3> head_;
   Size readers_size_;
+  std::uint32_t lap_bytes_;  // the reader's, for rewind(); any value is safe
   // A cell and its bytes belong to their writer until the commit, and then to the reader.
   alignas(2 * kCacheLine) std::array<Cell, kCells> cells_;
   std::array<std::byte, kDataBytes> data_;

@@ -83,6 +83,24 @@ TEST_F(Ring, ASmallOneCarriesEveryLengthWithinItsFootprint) {
   EXPECT_EQ(std::ranges::count(beyond, std::byte{0}), beyond.size());
 }
 
+TEST_F(Ring, AReaderThatKeepsUpSpreadsOverAQuarterOfItOnlySlowly) {
+  const std::byte* start = nullptr;
+  const auto bytes_touched_by = [&](int packets) {
+    std::size_t touched = 0;
+    for (int number = 0; number < packets; ++number) {
+      const PacketRing::Reservation room = reserve(kKiB).value();
+      if (start == nullptr) start = room.payload.data();
+      touched = std::max<std::size_t>(touched, room.payload.data() - start + kKiB);
+      PacketRing::commit(room, {});
+      ring->pop(ring->front().value());
+      ring->rewind();
+    }
+    return touched;
+  };
+  EXPECT_LE(bytes_touched_by(500), 64 * kKiB);
+  EXPECT_EQ(bytes_touched_by(50000), PacketRing::kDataBytes / 4);
+}
+
 TEST_F(Ring, AStrayStoreToEitherCopyOfItsSizeIsFoundAndMisplacesNothing) {
   const auto bytes_of = [](PacketRing& one) {
     return std::as_writable_bytes(std::span(&one, 1)).first(4 * kCacheLine);
