@@ -27,6 +27,9 @@ struct BulkLimits {
   // recovery waits for it. But it may always have `least_flight_bytes`. See flight_limit.h.
   Duration drain_time = std::chrono::milliseconds(8);
   std::size_t least_flight_bytes = 32 * kKiB;
+  // On a near network, all of a rank's connections share this many of those. A whole one each would
+  // add up to 55 ms for 8 ranks at 1 Gbit/s. See journal/more-connections.md.
+  std::size_t least_flights_of_a_rank = 4;
   // A receive waits this long for each frame before it falls back on chunks.
   Duration timeout = std::chrono::seconds(1);
   // How long a release may wait if the sender has been told on the connection. It is the delay that

@@ -25,7 +25,14 @@ FlightLimit::FlightLimit(const BulkLimits& limits, RankConnections& connections,
       connections_(connections),
       id_(id),
       round_trip_(connections.least_round_trip(id)),
-      budget_(kFirstBudgetInLeastFlights * limits.least_flight_bytes) {}
+      least_(limits.least_flight_bytes),
+      budget_(kFirstBudgetInLeastFlights * least_) {}
+
+void FlightLimit::share_among(std::size_t connections) {
+  const std::size_t whole = std::min(connections, limits_.least_flights_of_a_rank);
+  least_ = std::max<std::size_t>(limits_.least_flight_bytes * whole / connections, 1);
+  budget_ = written_ == 0 ? kFirstBudgetInLeastFlights * least_ : std::max(budget_, least_);
+}
 
 std::size_t FlightLimit::allow(std::size_t wanted_bytes, Time now) {
   measure(now);
@@ -66,7 +73,7 @@ void FlightLimit::measure(Time now) {
   const double measured =
       static_cast<double>(acknowledged_ - sample_->acknowledged) * ratio(horizon(), age);
   // If all has been delivered, the connection may have been idle since, and so may be faster.
-  const double least = is_delivered ? budget : static_cast<double>(limits_.least_flight_bytes);
+  const double least = is_delivered ? budget : static_cast<double>(least_);
   budget_ = static_cast<std::uint64_t>(std::clamp(measured, least, 2 * budget));
   budget_is_growing_ = measured >= 2 * budget;
   if (!is_delivered) round_trip_ = connections_.least_round_trip(id_);
@@ -76,8 +83,7 @@ void FlightLimit::measure(Time now) {
 std::uint64_t FlightLimit::limit() const {
   const double share = std::max(kShareAtBurstStart, ratio(2 * round_trip_, horizon()));
   const auto at_start = static_cast<std::uint64_t>(share * static_cast<double>(budget_));
-  return std::clamp<std::uint64_t>(at_start + (acknowledged_ - burst_began_),
-                                   limits_.least_flight_bytes, budget_);
+  return std::clamp<std::uint64_t>(at_start + (acknowledged_ - burst_began_), least_, budget_);
 }
 
 }  // namespace sluice::bulk

@@ -15,6 +15,10 @@ class FlightLimit {
  public:
   FlightLimit(const BulkLimits& limits, RankConnections& connections, ConnectionId id);
 
+  bool is_near() const { return round_trip_ <= limits_.near_round_trip; }
+  // The rank now has this many connections, which must share what needs no measurement.
+  void share_among(std::size_t connections);
+
   // How many of these bytes may be written now. If none, ask again at retry_at().
   std::size_t allow(std::size_t wanted_bytes, Time now);
   void on_written(std::size_t bytes, Time now);
@@ -37,6 +41,7 @@ class FlightLimit {
   RankConnections& connections_;
   ConnectionId id_;
   Duration round_trip_;
+  std::uint64_t least_;   // allowed whatever has been measured
   std::uint64_t budget_;  // the bytes that the connection delivers within horizon()
   bool budget_is_growing_ = true;
   // These three are positions in the connection's stream of bytes.

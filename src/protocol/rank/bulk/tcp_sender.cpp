@@ -13,6 +13,13 @@ void TcpSender::on_call(const RankConnection& connection, Time now) {
     if (outlet.peer == connection.peer && outlet.id < connection.id) give_up(outlet);
   }
   outlets_.emplace_back(limits_, connections_, connection, now);
+  share_least_flights();
+}
+
+// One near connection speaks for all, since the later ones are dialled through its queue.
+void TcpSender::share_least_flights() {
+  if (std::ranges::none_of(outlets_, &FlightLimit::is_near, &Outlet::flight)) return;
+  for (Outlet& outlet : outlets_) outlet.flight.share_among(outlets_.size());
 }
 
 TcpSender::Outlet* TcpSender::outlet_for_pushes(RankId peer) {
@@ -115,6 +122,7 @@ bool TcpSender::advance(Time now, RankConnections::Outlook& outlook) {
       owner_.announce_pushes(outlet->peer);
       connections_.close(outlet->id);
       outlet = outlets_.erase(outlet);
+      share_least_flights();
     } else {
       ++outlet;
     }

@@ -77,6 +77,7 @@ class TcpSender {
     bool owes_frames() const { return !pulled.empty() || !refusals_due.empty() || trial_is_due; }
   };
 
+  void share_least_flights();
   bool read_requests(Outlet& outlet);
   void on_request(Outlet& outlet, const FrameHeader& header);
   void on_clear_to_send(Outlet& outlet, const FrameHeader& header);

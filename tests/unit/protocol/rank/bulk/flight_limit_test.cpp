@@ -20,6 +20,10 @@ class Bottleneck final : public RankConnections {
     for (ConnectionId id = 0; id < connections; ++id) flights_.emplace_back(kLimits, *this, id);
   }
 
+  void give_each_rank(std::size_t connections) {
+    for (FlightLimit& flight : flights_) flight.share_among(connections);
+  }
+
   struct Figures {
     double use = 0;  // of the rate
     Duration longest_queue{};
@@ -109,6 +113,19 @@ TEST(FlightLimit, ConnectionsThatShareASlowNetworkFillItAndDrainSoon) {
     EXPECT_GT(figures.use, 0.99) << senders;
     EXPECT_LT(figures.longest_queue, 15ms) << senders;
   }
+}
+
+TEST(FlightLimit, AWideAlltoallDrainsSoonOnASlowNetworkAndFillsAFastOne) {
+  constexpr std::size_t kSenders = 8 * kLimits.most_connections;
+  Bottleneck network(kSenders, kGigabit, 100us);
+  network.give_each_rank(kLimits.most_connections);
+  EXPECT_LT(network.run(kSenders, 500ms).longest_queue, 100ms);
+  const Bottleneck::Figures figures = network.run(kSenders, 1s);
+  EXPECT_GT(figures.use, 0.99);
+  EXPECT_LT(figures.longest_queue, 20ms);
+  network.bytes_per_tick = 100 * kGigabit;
+  network.run(kSenders, 20ms);
+  EXPECT_GT(network.run(kSenders, 100ms).use, 0.99);
 }
 
 TEST(FlightLimit, AFastOrDistantNetworkIsNotThrottled) {
