@@ -27,8 +27,10 @@ class Network : public Wire {
           std::vector<os::SocketAddress> addresses, AddressView as_seen_here = std::identity());
   ~Network() override;
 
-  // Starts passing the sockets' events on.
-  void serve(LinkSet& links);
+  // Starts passing the sockets' events on. While `must_wait` holds, what has arrived stays in its
+  // socket until a later turn of the loop.
+  void serve(
+      LinkSet& links, std::function<bool()> must_wait = [] { return false; });
 
   // The shortest that the kernel has seen on it.
   Duration round_trip_of(ConnectionId connection) const;
