@@ -112,10 +112,7 @@ struct Agent::Parts {
     os::mark_as_ours(segment_fd.get());
     os::mark_as_ours(bell.get());
     segment.agent().heartbeat.store(os::now());
-    // A flooded agent would read megabytes before it passed a stop on; see
-    // journal/prompt-alerts.md.
-    network.serve(machine.links(),
-                  [this] { return ranks.has_alert() || machine.holds_up_recovery(); });
+    network.serve(machine.links());
     sockets.serve(machine.open_broker(sockets));
     if (segment.facts().lanes.slots > 0) machine.open_lanes(segment.lanes(), lanes, lanes);
     // Edge-triggered, so that it never has to be read.

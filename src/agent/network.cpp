@@ -79,7 +79,6 @@ struct Network::Parts {
   std::vector<os::SocketAddress> addresses;
   AddressView as_seen_here;
   LinkSet* links = nullptr;
-  std::function<bool()> must_wait;
   std::optional<PingSocket> pings;
 
   std::unordered_map<ConnectionId, Socket> sockets;
@@ -108,7 +107,7 @@ void Network::Parts::on_ready(ConnectionId id, std::uint32_t events) {
     if (events == EPOLLOUT) return;
   }
   // A broken connection is read to its end too: the peer's last words may report a failure.
-  for (int reads = 0; reads < kReadsPerEvent && !must_wait() && read_once(id); ++reads) {
+  for (int reads = 0; reads < kReadsPerEvent && read_once(id); ++reads) {
   }
 }
 
@@ -184,11 +183,10 @@ Network::~Network() {
   if (parts_->listener) parts_->loop.remove(parts_->listener.get());
 }
 
-void Network::serve(LinkSet& links, std::function<bool()> must_wait) {
+void Network::serve(LinkSet& links) {
   Parts* parts = parts_.get();
   SLUICE_CHECK(!parts->links);
   parts->links = &links;
-  parts->must_wait = std::move(must_wait);
   parts->loop.set_stranger_dropper(this, [&links] {
     while (links.drop_a_stranger(os::now())) continue;
   });

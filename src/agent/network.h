@@ -27,10 +27,8 @@ class Network : public Wire {
           std::vector<os::SocketAddress> addresses, AddressView as_seen_here = std::identity());
   ~Network() override;
 
-  // Starts passing the sockets' events on. While `must_wait` holds, what has arrived stays in its
-  // socket until a later turn of the loop.
-  void serve(
-      LinkSet& links, std::function<bool()> must_wait = [] { return false; });
+  // Starts passing the sockets' events on.
+  void serve(LinkSet& links);
 
   // The shortest that the kernel has seen on it.
   Duration round_trip_of(ConnectionId connection) const;

@@ -238,14 +238,6 @@ bool SharedRanks::has_work_for(const Machine& machine) const {
   return segment_.machine().has_news.load();
 }
 
-bool SharedRanks::has_alert() const {
-  if (!segment_.machine().has_news.load()) return false;
-  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
-    if (segment_.board(index).rejected_at.load() != known_[index].rejected_at) return true;
-  }
-  return false;
-}
-
 std::optional<std::int32_t> SharedRanks::find_waiter_on(int cpu) const {
   for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
     if (segment_.board(index).waits_on.load(std::memory_order_relaxed) == cpu + 1) return index;

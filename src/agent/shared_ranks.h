@@ -57,8 +57,6 @@ class SharedRanks final : public LocalRanks {
   void audit(Machine& machine, Time now);
   // Whether the two functions that read would find anything. If so, the agent must not sleep.
   bool has_work_for(const Machine& machine) const;
-  // Whether read_news() would find an overflow.
-  bool has_alert() const;
   // The index of a rank that is waiting on this processor, and whether it needs it back. Only
   // hints.
   std::optional<std::int32_t> find_waiter_on(int cpu) const;

@@ -306,10 +306,6 @@ Time Machine::deadline() const {
                                    parts_->lanes ? parts_->lanes->deadline() : kNever})});
 }
 
-bool Machine::holds_up_recovery() const {
-  return !has_ended() && parts_->recovery.has_news_to_pass_on();
-}
-
 void Machine::hold_end() { parts_->lifecycle.hold_end(); }
 bool Machine::awaits_only_release() const { return parts_->lifecycle.awaits_only_release(); }
 void Machine::release_end() { parts_->lifecycle.release_end(); }

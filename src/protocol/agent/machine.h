@@ -106,8 +106,6 @@ class Machine {
 
   void advance(Time now);
   Time deadline() const;
-  // A stop or a resume has come, which the next advance() will pass on.
-  bool holds_up_recovery() const;
 
   // For ranks that stay in MPI_Finalize until the whole job has ended, and whose "exit" only says
   // that they are ready to. They are watched until then. The job also does not end before

@@ -69,7 +69,6 @@ class Recovery {
   bool must_stop() const {
     return !is_stopped() && (newest_epoch_ > epoch_ || !overflows_.empty());
   }
-  bool has_news_to_pass_on() const { return must_stop() || !resumes_.empty(); }
   // How often this machine has resumed.
   std::uint64_t epochs_ended() const { return epochs_ended_; }
   bool is_idle() const { return !is_stopped() && !must_stop() && timing_.is_settled(); }
