@@ -146,3 +146,8 @@ That is 1.34 times the best peer's speed, and 1.02 to 1.71 turn by turn. **It is
 so the aim of 1.25 lies within what the machines vary by. Bare sockets streamed at 382 and 295 MB/s, so the bytes alone need 21 to 27 ms of the step. A sum's wave needs another 8 to 10, and the halos 3.
 
 None of 102 recoveries with halos of 1 MiB took over 100 ms. The median was 38, and the longest 81.
+
+### With the release's code
+
+Acknowledgements, the pool and the limit on data in flight have changed since, and the figure with loss is older still. The question for 48 machines of 8 cores: does the final code reach 1.25 times the best peer, with
+and without 0.1% loss, and are its recoveries longer than `bd9037a`'s? One host has neither such round trips nor cores for the peers' 384 spinning ranks, and 16 machines have no relays.
