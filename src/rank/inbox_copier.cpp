@@ -30,11 +30,8 @@ void CopyChoice::on_copied(std::size_t bytes, Duration took) {
   mean = mean == 0 ? sample : (3 * mean + std::min(sample, 2 * mean)) / 4;
   ++copies_;
   const auto [through, past] = ns_per_byte_;
-  better_ = past > 0 && through > least_gain_ * past ? kPastCaches : kThroughCaches;
+  better_ = past > 0 && through > kLeastGain * past ? kPastCaches : kThroughCaches;
 }
-
-InboxCopier::InboxCopier(std::int32_t local_ranks)
-    : choices_(local_ranks, CopyChoice(kLeastGain)) {}
 
 void InboxCopier::copy(std::int32_t index, ConstBytes data, Bytes payload) {
   CopyChoice& choice = choices_[index];
@@ -52,14 +49,14 @@ void InboxCopier::copy(std::int32_t index, ConstBytes data, Bytes payload) {
 void copy_past_caches(ConstBytes from, Bytes to) {
   std::size_t done = 0;
 #ifdef __x86_64__
-  done = std::min(from.size(), -reinterpret_cast<std::uintptr_t>(to.data()) % sizeof(__m128i));
-  std::ranges::copy(from.first(done), to.data());
+  if (reinterpret_cast<std::uintptr_t>(to.data()) % sizeof(__m128i) == 0) {
 #pragma GCC unroll 4
-  for (; done + sizeof(__m128i) <= from.size(); done += sizeof(__m128i)) {
-    _mm_stream_si128(reinterpret_cast<__m128i*>(to.data() + done),
-                     _mm_loadu_si128(reinterpret_cast<const __m128i*>(from.data() + done)));
+    for (; done + sizeof(__m128i) <= from.size(); done += sizeof(__m128i)) {
+      _mm_stream_si128(reinterpret_cast<__m128i*>(to.data() + done),
+                       _mm_loadu_si128(reinterpret_cast<const __m128i*>(from.data() + done)));
+    }
+    _mm_sfence();
   }
-  _mm_sfence();
 #endif
   std::ranges::copy(from.subspan(done), to.data() + done);
 }

@@ -14,13 +14,10 @@
 
 namespace sluice {
 
-// Which way to copy to or from one peer.
+// Which way to copy to one peer.
 class CopyChoice {
  public:
   enum Way : std::uint8_t { kThroughCaches, kPastCaches };
-
-  // It goes past the caches if that is this many times as fast.
-  explicit CopyChoice(float least_gain) : least_gain_(least_gain) {}
 
   Way better() const { return better_; }
   Way next() const;
@@ -28,7 +25,6 @@ class CopyChoice {
   void on_copied(std::size_t bytes, Duration took);
 
  private:
-  float least_gain_;
   Way better_ = kThroughCaches;
   std::uint32_t copies_ = 0;
   std::array<float, 2> ns_per_byte_{};  // by way; 0 until it has been tried
@@ -36,7 +32,7 @@ class CopyChoice {
 
 class InboxCopier {
  public:
-  explicit InboxCopier(std::int32_t local_ranks);
+  explicit InboxCopier(std::int32_t local_ranks) : choices_(local_ranks) {}
 
   // `index` is the inbox's owner's number within the machine.
   void copy(std::int32_t index, ConstBytes data, Bytes payload);

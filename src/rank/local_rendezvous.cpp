@@ -8,9 +8,6 @@ constexpr Duration kPatience = std::chrono::microseconds(50);
 constexpr std::size_t kWorthASystemCall = 16 * kKiB;
 // Between far cores both copies go through memory, which a machine full of halos soon saturates.
 constexpr std::size_t kMostInFarHalos = kMiB;
-// With this much to send, and as much to receive, the buffers do not stay in a core's share of the
-// caches from one step to the next.
-constexpr std::size_t kLeastInColdHalos = 2 * kMiB;
 constexpr Duration kPatiencePerByte = std::chrono::nanoseconds(1);  // in an exchange
 constexpr Duration kMostExtraPatience = std::chrono::milliseconds(2);
 
@@ -36,9 +33,8 @@ void LocalRendezvous::on_unhurried(std::int32_t index, const PacketHeader& heade
     announced_bytes_ += header.amount;
     program_is_sending_ |= !is_from_window_server(header.envelope());
     const bool is_exchange = announced_bytes_ > header.amount && only_receiver_ == 0;
-    const bool are_halos = is_exchange && !header.has(kCollectiveLane);
-    const bool are_far_halos = are_halos && copier_.has_far_peer();
-    are_halos_cold_ = are_halos && announced_bytes_ >= kLeastInColdHalos;
+    const bool are_far_halos =
+        is_exchange && !header.has(kCollectiveLane) && copier_.has_far_peer();
     is_too_much_ |=
         announced_bytes_ > (are_far_halos ? kMostInFarHalos : most_from_a_busy_sender(attachment_));
     // The peers have as much to pack as this rank had, and may have begun later.
@@ -77,7 +73,7 @@ void LocalRendezvous::volunteer() { show(!is_too_much_, only_receiver_); }
 
 void LocalRendezvous::end_spell() {
   announced_bytes_ = 0;
-  program_is_sending_ = are_halos_cold_ = false;
+  program_is_sending_ = false;
   extra_patience_ = {};
   absences_.on_spell_over();
   show(!is_too_much_ && !absences_.next_may_be_long(), 0);
@@ -107,9 +103,8 @@ bool LocalRendezvous::read(std::int32_t index, std::uint64_t address, Bytes out)
     if (!out.empty()) std::memmove(out.data(), reinterpret_cast<void*>(address), out.size());
     return true;
   }
-  if (out.size() < kWorthASystemCall || accepts_help_from(index, out.size())) return false;
-  return are_halos_cold_ ? peer_memory_.read_into_cold_buffer(index, address, out)
-                         : peer_memory_.read(index, address, out);
+  return out.size() >= kWorthASystemCall && !accepts_help_from(index, out.size()) &&
+         peer_memory_.read(attachment_.segment().board(index), address, out);
 }
 
 }  // namespace sluice

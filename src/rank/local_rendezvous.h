@@ -85,7 +85,6 @@ class LocalRendezvous {
   std::int32_t only_receiver_ = 0;     // of those, as RankBoard::copies_for has it
   bool is_too_much_ = false;           // to copy; that holds for the rest of a collective
   bool program_is_sending_ = false;    // not just the window server, which no wait follows
-  bool are_halos_cold_ = false;
   Duration extra_patience_{};
   Absences absences_;
 };

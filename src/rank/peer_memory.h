@@ -3,7 +3,6 @@
 #pragma once
 
 #include "rank/attachment.h"
-#include "rank/inbox_copier.h"
 
 namespace sluice {
 
@@ -14,21 +13,12 @@ class PeerMemory {
   PeerMemory(const PeerMemory&) = delete;
 
   // False if the kernel forbids it, or the job has failed; the buffer may then hold anything.
-  // `index` is the owner's number within the machine.
-  bool read(std::int32_t index, std::uint64_t address, Bytes out);
-  // The same, for a buffer that has probably left the caches. The kernel's stores would first fetch
-  // each of its lines from memory, which on some processors costs more than a second copy that goes
-  // past the caches. So this times both ways. See journal/halos-against-the-floor.md.
-  bool read_into_cold_buffer(std::int32_t index, std::uint64_t address, Bytes out);
+  bool read(const shm::RankBoard& owner, std::uint64_t address, Bytes out);
 
  private:
-  bool read_past_caches(std::int32_t index, std::uint64_t address, Bytes out);
-
   const Attachment& attachment_;
   std::uint64_t cookie_ = 0;
   bool is_allowed_ = true;
-  std::vector<CopyChoice> choices_;  // by index
-  os::Mapping staging_;
 };
 
 }  // namespace sluice

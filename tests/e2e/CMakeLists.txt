@@ -32,7 +32,7 @@ sluice_python_test(e2e.frozen.FrozenSenderWithCores test_frozen.FrozenSenderWith
                    TIMEOUT 600 ${company})
 sluice_job_tests(frozen FrozenRelay 4)
 sluice_job_tests(large Fallback 4)
-sluice_job_tests(large WithinAMachine 4)
+sluice_job_tests(large WithinAMachine 2)
 if(NOT SLUICE_SANITIZE)
   sluice_job_tests(large Check ${whole_machine})
 endif()

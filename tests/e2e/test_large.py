@@ -17,9 +17,6 @@ class WithinAMachine(JobTest):
     def test_a_halo_is_answered_before_its_receiver_waits(self):
         self.run_job("e2e_large", "halos", ranks=2, nodes=1, seconds=60)
 
-    def test_long_halos_arrive_whole_through_the_caches_and_past_them(self):
-        self.run_job("e2e_large", "long-halos", ranks=4, nodes=1, seconds=60)
-
 
 class Check(JobTest):
     def test_sluice_check_approves_of_a_sound_path(self):

@@ -2,7 +2,6 @@
 //   large eperm|enosys|efault   what process_vm_readv fails with, from the start
 //   large midway                it works at first, and then fails on every second rank
 //   large halos                 it is allowed, and halos are read without a wait
-//   large long-halos            halos are read in both ways, until it fails on every second rank
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
@@ -90,18 +89,6 @@ void HalosAreAnsweredByAnyCall(Stream& stream) {
   }
 }
 
-// One read in 16 goes the way that seems slower, so this many steps use both, whatever the timing.
-void SwapLongHalos(Stream& stream) {
-  constexpr int kSteps = 40;
-  for (int step = 0; step < kSteps; ++step) {
-    const int size = 1'500'001 + 4'099 * step;
-    for (int to = 1; to < Size(); ++to) stream.StartSend((Rank() + to) % Size(), size);
-    for (int from = 1; from < Size(); ++from) stream.Receive(MPI_ANY_SOURCE, size);
-    stream.FinishSends();
-    MPI_Barrier(MPI_COMM_WORLD);
-  }
-}
-
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -110,12 +97,6 @@ int main(int argc, char** argv) {
   Stream stream(1);
   if (mode == "halos") {
     HalosAreAnsweredByAnyCall(stream);
-    return Finish();
-  }
-  if (mode == "long-halos") {
-    SwapLongHalos(stream);
-    if (Rank() % 2 == 1) ForbidReadingOtherProcesses(EFAULT);
-    SwapLongHalos(stream);
     return Finish();
   }
   if (mode == "midway") {

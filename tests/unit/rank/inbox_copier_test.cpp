@@ -19,17 +19,12 @@ int copies_past_caches(CopyChoice& choice, Duration through, Duration past) {
 }
 
 TEST(CopyChoice, ASmallGainIsNoReasonToGoPastTheCaches) {
-  CopyChoice choice(1.5);
+  CopyChoice choice;
   EXPECT_EQ(copies_past_caches(choice, Duration(120), Duration(100)), 10);
 }
 
-TEST(CopyChoice, GoesPastTheCachesForAsSmallAGainAsItWasGiven) {
-  CopyChoice choice(1.1F);
-  EXPECT_GT(copies_past_caches(choice, Duration(120), Duration(100)), 130);
-}
-
 TEST(CopyChoice, FollowsAPeerThatMovesAwayAndBack) {
-  CopyChoice choice(1.5);
+  CopyChoice choice;
   copies_past_caches(choice, Duration(50), Duration(100));
   EXPECT_GT(copies_past_caches(choice, Duration(400), Duration(100)), 140);
   copies_past_caches(choice, Duration(50), Duration(100));
@@ -37,7 +32,7 @@ TEST(CopyChoice, FollowsAPeerThatMovesAwayAndBack) {
 }
 
 TEST(CopyChoice, OneInterruptedCopyChangesNothing) {
-  CopyChoice choice(1.5);
+  CopyChoice choice;
   copies_past_caches(choice, Duration(100), Duration(100));
   choice.on_copied(kKiB, std::chrono::milliseconds(10));
   EXPECT_EQ(choice.next(), CopyChoice::kThroughCaches);
