@@ -9,7 +9,6 @@
 #include "rank/last_words.h"
 #include "rank/libfabric/fabric.h"
 #include "rank/spinning.h"
-#include "base/knob.h"
 
 namespace sluice {
 namespace {
@@ -402,10 +401,6 @@ bool Engine::read_inbox(FunctionRef<bool()> has_enough) {
                            violation.what()));
     }
     inbox_.pop(*packet);
-    if (port_.rendezvous().take_long_read() && KNOB("RL",0)) {
-      pump();
-      if (KNOB("RL",0) == 3) connections_.look(), pump();
-    }
   }
   if (packets > 0) inbox_.has_packet() ? inbox_.prefetch() : inbox_.rewind();
   return packets > 0;

@@ -1,5 +1,4 @@
 #include "rank/local_rendezvous.h"
-#include "base/knob.h"
 
 namespace sluice {
 namespace {
@@ -9,7 +8,7 @@ constexpr Duration kPatience = std::chrono::microseconds(50);
 constexpr std::size_t kWorthASystemCall = 16 * kKiB;
 // Between far cores both copies go through memory, which a machine full of halos soon saturates.
 constexpr std::size_t kMostInFarHalos = kMiB;
-const Duration kPatiencePerByte = std::chrono::nanoseconds(KNOB("PA",1));  // in an exchange
+constexpr Duration kPatiencePerByte = std::chrono::nanoseconds(1);  // in an exchange
 constexpr Duration kMostExtraPatience = std::chrono::milliseconds(2);
 
 // More than this at a time leaves the caches, and the extra copy then costs more than it saves.
@@ -104,7 +103,7 @@ bool LocalRendezvous::read(std::int32_t index, std::uint64_t address, Bytes out)
     if (!out.empty()) std::memmove(out.data(), reinterpret_cast<void*>(address), out.size());
     return true;
   }
-  return has_read_long_ = out.size() >= kWorthASystemCall && !accepts_help_from(index, out.size()) &&
+  return out.size() >= kWorthASystemCall && !accepts_help_from(index, out.size()) &&
          peer_memory_.read(attachment_.segment().board(index), address, out);
 }
 

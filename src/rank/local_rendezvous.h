@@ -63,7 +63,6 @@ class LocalRendezvous {
   InboxCopier& copier() { return copier_; }
   // False if the message is better pulled through the inbox, or is out of reach.
   bool read(std::int32_t index, std::uint64_t address, Bytes out);
-  bool take_long_read() { return std::exchange(has_read_long_, false); }
 
  private:
   static constexpr std::size_t kMostUnhurried = 32;
@@ -86,7 +85,6 @@ class LocalRendezvous {
   std::int32_t only_receiver_ = 0;     // of those, as RankBoard::copies_for has it
   bool is_too_much_ = false;           // to copy; that holds for the rest of a collective
   bool program_is_sending_ = false;    // not just the window server, which no wait follows
-  bool has_read_long_ = false;
   Duration extra_patience_{};
   Absences absences_;
 };

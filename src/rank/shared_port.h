@@ -29,7 +29,6 @@ class SharedPort final : public Port {
   bool is_closed(RankId destination) const override;
   void set_closed(bool closed) override;
   void raise_alert(Time rejected_at) override;
-  void keep(ConstBytes data, Bytes room) const override;
   bool read_memory(RankId owner, std::uint64_t address, Bytes out) override;
   Time now() const override;
 

@@ -11,7 +11,6 @@
 #include "base/check.h"
 #include "os/local_socket.h"
 #include "os/timer.h"
-#include "base/knob.h"
 
 namespace sluice {
 namespace {
@@ -21,7 +20,7 @@ constexpr ConnectionId kTheTimer = ~ConnectionId{0};
 constexpr std::size_t kMostPieces = 4;
 // How long the program may stay away before the watcher takes over. If nobody waits for this rank,
 // what arrives is better left in the sockets. See journal/real-programs.md.
-const Duration kAbsenceWhenAwaited = std::chrono::milliseconds(KNOB("WA",2));
+constexpr Duration kAbsenceWhenAwaited = std::chrono::milliseconds(2);
 constexpr Duration kAbsenceOtherwise = std::chrono::milliseconds(32);
 constexpr Duration kLivelyFor = std::chrono::milliseconds(64);
 
@@ -123,7 +122,6 @@ void SocketConnections::arrange_watch() {
   if (job_is_stopped()) return watcher_->switch_on();  // the drain waits for acknowledgements
   // The program is back, and will soon poll. But calls that never do must not keep the watcher off.
   const bool was_awaited = std::exchange(has_left_awaited_, is_awaited());
-  if (std::exchange(has_waited_, false) && KNOB("WP",0) && is_awaited()) return has_polled_ = false, put_off_watcher(kAbsenceWhenAwaited, now);
   if (watcher_->is_on() ? std::exchange(has_polled_, false) : was_awaited && !is_awaited())
     put_off_watcher(kAbsenceOtherwise, now);
   if (is_awaited() && watcher_is_off_until_ > now + kAbsenceWhenAwaited)
@@ -297,7 +295,7 @@ void SocketConnections::close(ConnectionId id) {
 
 SocketConnections::Waiter::Waiter(SocketConnections& connections)
     : connections_(connections.is_usable_ ? &connections : nullptr),
-      awaits_them_(connections.outlook_.is_waiting) { connections.has_waited_ = true; }
+      awaits_them_(connections.outlook_.is_waiting) {}
 
 bool SocketConnections::Waiter::has_news() const {
   if (!connections_ || (!awaits_them_ && connections_->watcher_->is_on())) return false;

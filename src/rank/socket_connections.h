@@ -127,7 +127,6 @@ class SocketConnections final : public RankConnections {
   bool is_lively_ = false;         // that was lately, so the program's calls poll
   bool has_polled_ = false;        // since a call that did not poll last put the watcher off
   bool has_left_awaited_ = false;  // at the end of the last call
-  bool has_waited_ = false;
   Time watcher_is_off_until_{};
   std::unique_ptr<SocketWatcher> watcher_;
   Outlook outlook_;

@@ -33,7 +33,6 @@ class Port {
     // Not std::ranges::copy, which GCC 12 turns into a loop over bytes if its source is const.
     std::copy_n(data.data(), data.size(), payload.begin());
   }
-  virtual void keep(ConstBytes data, Bytes room) const { std::copy_n(data.data(), data.size(), room.begin()); }
   // A port may gather packets until the rank waits or leaves its call. This sends them now.
   virtual void flush() {}
 

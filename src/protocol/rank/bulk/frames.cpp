@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "base/mark.h"
-#include "base/knob.h"
 
 namespace sluice::bulk {
 
@@ -24,7 +23,7 @@ void FrameWriter::add(const FrameHeader& header, ConstBytes payload) {
   mac_.seal(sealed);
   header_bytes_ += sealed.size();
   payload_ = payload;
-  if (!payload.empty()) payload_tag_ = mac_.tag(KNOB("MT",0) ? payload.first(1) : payload);
+  if (!payload.empty()) payload_tag_ = mac_.tag(payload);
 }
 
 void FrameWriter::move_payload(Bytes room) {
@@ -80,7 +79,6 @@ FrameReader::Event FrameReader::next() {
 FrameReader::Event FrameReader::check_payload() {
   payload_bytes_read_ = 0;
   const ConstBytes tag = ConstBytes(tag_and_header_).first(link::kTagBytes);
-  if (KNOB("MT",0)) payload_ = payload_.first(1);
   if (mac_.verify(std::exchange(payload_, {}), tag)) return Event::kPayload;
   SLUICE_MARK("bulk: a payload was damaged");
   return Event::kLost;

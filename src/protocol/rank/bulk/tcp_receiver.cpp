@@ -2,7 +2,6 @@
 
 #include "base/mark.h"
 #include "protocol/rank/base/window_traffic.h"
-#include "base/knob.h"
 
 namespace sluice::bulk {
 namespace {
@@ -221,7 +220,7 @@ Bytes TcpReceiver::place_in(const ReceiveRequest& receive, Source& source,
                             std::size_t bytes) const {
   if (receive.buffer.layout) return scratch_of(source, bytes);
   const Bytes place{receive.buffer.base + receive.arrived_bytes, bytes};
-  if (KNOB("TP",1)) touch_pages(place, receive.pattern.context == kWindowContext);
+  touch_pages(place, receive.pattern.context == kWindowContext);
   return place;
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/mark.h"
-#include "base/knob.h"
 
 namespace sluice {
 
@@ -30,9 +29,7 @@ bool KeptMessages::spare_copy_fits(const SendRequest& send) const {
   if (copy_fits(send)) {
     chain = arena_.allocate(send.data.bytes);
     arena_.for_each_piece(chain, send.data.bytes,
-                          [&](std::uint64_t offset, Bytes piece) {
-      if (!KNOB("KN",0) || piece.size() < 16 * kKiB || data.layout) return data.read(offset, piece);
-      channels_.port().keep({data.base + offset, piece.size()}, piece); });
+                          [&](std::uint64_t offset, Bytes piece) { data.read(offset, piece); });
     head = arena_.head(chain);
   } else {
     SLUICE_CHECK(head);
