@@ -137,5 +137,4 @@ Thousands of real senders were not run. A machine has lanes to only 12 others, s
   does not. The remainder is a slower start, halo and sum. No single change that was tried gained over 5%.
 - **The small halos** have 80 results a step, and an inbox that never fills. None of the switches here gained them over 2%. Of their 85 µs over the floor, about 60 pass before the collector has
   its results, and the rest in the halo and the sum.
-- **Past 4 MiB of pending sends,** the collector acknowledges every message on its own, which costs about a tenth. It could leave that until its inbox is empty or it stops being brisk,
-  with a bound so that no sender starves. That is the next thing to build.
+- **Past 4 MiB of pending sends,** the collector acknowledged every message on its own, which cost about a tenth. [A later entry](flood-in-turns.md) cures that, and has a newer account of the rest.
