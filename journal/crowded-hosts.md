@@ -45,7 +45,60 @@ Checking no tags at all, anywhere, gains 9% (21.3 to 19.3). So no one item is la
 | agents nap for 0.1 or 0.5 ms, to gather more | 19.7 | 21.4, 23.4 | |
 | the threads, slice, stores, credit and collector's spin together | 21.8 | 20.0 | |
 
-The last row is 8% for five mechanisms, and would still miss. None was kept. Lanes were not tried again here. With 4,096 ranks as 512 nodes, single runs had median steps of 205 and 226 ms, and 200 with four of the five.
+The last row is 8% for five mechanisms, and would still miss. None was kept. With 4,096 ranks as 512 nodes, single runs had median steps of 205 and 226 ms, and 200 with four of the five.
+
+## Lanes, and an account of the gap
+
+These are mean steps in ms of three alternating runs of b3f35a8d on an idle Zen 3. The switches are in 605176fd.
+
+| Trial | |
+|---|---|
+| as it is; `bd9037a` | 19.7, 20.0, 19.9; 20.1, 20.0, 20.5 |
+| lanes, although ranks share cores | 23.2, 22.6, 22.9 |
+| those, and a waiting rank pumps until 30 µs pass without much work | 21.9, 22.0, 22.2 |
+| that, and writers hold back for the collector | 21.9, 21.6, 21.8 |
+| that, with 20 ms | 28.2, 31.1, 30.3 |
+| agents at nice -15, which needs privileges | 21.4, 21.4, 21.6 |
+| no ample credit | 20.3, 20.6, 20.4 |
+| no agent checks a tag, which bounds what helping with tags could gain | 18.4, 18.2, 18.7 |
+
+Lanes lose, with their limits unchanged. A machine has 48, and the collector's 63 senders would need 252, so most results must still pass through its agent. Ranks that check tags for the agent could gain 8% at most, and were not built.
+
+Taking parts of the job away, a few minutes later on the same machine, divides the step:
+
+| Part | How it was measured | ms |
+|---|---|---|
+| arithmetic, halos and the sum, with 16 ranks on a core | `--burst 0`: 13.1, 12.8, 13.0 | 13.0 |
+| what the results add even without sockets | one node: 16.0, 16.5, 15.8 | 3.0 |
+| checking tags | the last trial above | 1.5 |
+| the rest of the way through agents: TCP, copies, making tags, credit and wake-ups | the remainder | 2.4 |
+| | | 19.9 |
+
+From a lead of 1.22, the target is a step of 16.2 ms. **So the gap of 3.7 ms is nearly all of the 3.9 that 64 nodes cost more than one.** It would take TCP with tags as cheap as shared memory.
+With halos of 8 bytes the step took 18.6 ms, and 12.9 without results too. Without arithmetic it took 16.6.
+
+## Recoveries with 512 ranks
+
+They are 5 to 10% longer than `bd9037a`'s, and **we found the phases but no single cause.** The job is the driver's `overflow` with `--late-ms 70`. Each row has the medians in ms of about 108 recoveries
+in seven alternating runs on that Zen 3, or of 85 in five on a Zen 5.
+
+| | recovery | alert | drain | resume | longest |
+|---|---|---|---|---|---|
+| Zen 3: `bd9037a` | 3.12 | 0.53 | 1.52 | 1.04 | 5.5 |
+| b3f35a8d | 3.31 | 0.55 | 1.57 | 1.13 | 7.0 |
+| agents never yield | 3.30 | 0.55 | 1.58 | 1.14 | 6.6 |
+| ranks never yield | 3.37 | 0.58 | 1.61 | 1.13 | 8.6 |
+| no ample credit | 3.35 | 0.56 | 1.55 | 1.11 | 6.8 |
+| those three | 3.33 | 0.56 | 1.61 | 1.13 | 7.7 |
+| an agent's time slice is 0.1 ms | 3.45 | 0.59 | 1.65 | 1.21 | 5.8 |
+| Zen 5: `bd9037a` | 1.47 | 0.28 | 0.75 | 0.45 | 2.0 |
+| today's | 1.60 | 0.28 | 0.82 | 0.49 | 2.2 |
+| an agent passes on an alert, stop or resume before it reads more sockets (7b4e1e49) | 1.54 | 0.28 | 0.79 | 0.47 | 2.3 |
+
+The resume is 9% longer on both, and the drain 3 to 9%. We had suspected the yields, and two runs on the Zen 5 seemed to agree; seven did not. The last row gains 4%, less than its runs differ by, so 2dc35a84 takes it out.
+
+In one profile of each, the agents used 11% more processor time than `bd9037a`'s, and the program 3% more, with no function standing out. Each wave passes through all 64 agents, so that would fit.
+Restoring [the guess from the last burst](slow-network-intake.md#each-kind-of-credit-switched-off) showed nothing, but on a host too noisy to tell. Bisecting on an idle machine is the next step, at seven runs for each commit.
 
 ## Two changes for other crowded jobs
 
