@@ -136,6 +136,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [connections](connections.md) | large messages from rank to rank; draining them; collectives that use them; a dial that came too early |
 | [pushes](pushes.md) | halos without round trips, and why the tags keep them below the peers' speed |
 | [halos](halos.md) | what the caches cost large messages in a machine, streaming stores, and the floor at 1 MiB |
+| [halos against the floor](halos-against-the-floor.md) | where a step with halos of 48 KiB or 1 MiB goes, streaming for eager messages, and a copy that went byte by byte |
 | [more-connections](more-connections.md) | why an alltoall of 32 ranks was slow, and why a rank may connect to 26 peers only on a near network |
 | [real-programs](real-programs.md) | NAS, SPECFEM2D and Devito against the peers: how our threads held up the slowest rank, and the floor that the tags set |
 | [rdma-reads](rdma-reads.md) | large messages through libfabric; late reads, and what closing a region or an endpoint really does |

@@ -588,3 +588,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | MC4 | A simulated rank no longer draws whether it reads a lane without a poll, since real ones never do | **As strict.** No check has changed, and a seed draws the same faults. But seeds with lanes take another course, and we did not try whether those that tests name would still fail without their fixes. |
 | SM1 | Simulator seed 72824666 failed because [port scans delayed its start by a second](promises-checked.md), and the checker excused nothing for strangers. It now excuses 1 s, but only when a machine that strangers have visited closes a real dial to make room in its lobby. No seed takes another course | Not yet judged. |
 | SM2 | Seed 73774218 hung because a simulated rank that computes did not advance its nonblocking collectives, as a real one does. It now does so before computing for 40 ms or more, if its inbox holds a packet that is not quiet. The real rank waits 2 ms at most. No check has changed | Not yet judged. |
+| HF1 | `test_large.WithinAMachine` had never been registered with CTest, and now is. No check has changed | Not yet judged. |
