@@ -62,7 +62,8 @@ These are mean steps in ms of three alternating runs of b3f35a8d on an idle Zen 
 | no ample credit | 20.3, 20.6, 20.4 |
 | no agent checks a tag, which bounds what helping with tags could gain | 18.4, 18.2, 18.7 |
 
-Lanes lose, with their limits unchanged. A machine has 48, and the collector's 63 senders would need 252, so most results must still pass through its agent. Ranks that check tags for the agent could gain 8% at most, and were not built.
+Lanes lose, with their limits unchanged. A machine has 48, and the collector's 63 senders would need 252, so most results must still pass through its agent. In a short run on the Zen 5, lanes carried 20,714 packets for 88,808 messages.
+Ranks that check tags for the agent could gain 8% at most, and were not built.
 
 Taking parts of the job away, a few minutes later on the same machine, divides the step:
 

@@ -151,3 +151,20 @@ None of 102 recoveries with halos of 1 MiB took over 100 ms. The median was 38, 
 
 Acknowledgements, the pool and the limit on data in flight have changed since, and the figure with loss is older still. The question for 48 machines of 8 cores: does the final code reach 1.25 times the best peer, with
 and without 0.1% loss, and are its recoveries longer than `bd9037a`'s? One host has neither such round trips nor cores for the peers' 384 spinning ranks, and 16 machines have no relays.
+
+This is `ad849092`, with the same settings for the peers and a new seed in each turn. A cell has the mean step of each alternating run in ms, and their median.
+
+| | no loss, 60 steps | | 0.1% loss, 30 steps | |
+|---|---|---|---|---|
+| Sluice | 35.9, 48.2, 50.2, 51.0, 50.2, 85.2 | 50.2 | 54.3, 55.1, 44.8, 42.4, 41.7 | 44.8 |
+| `bd9037a` | 50.5, 64.0, 58.6, 55.6, 62.2, 63.9 | 60.4 | 100.6, 82.0, 77.1, 61.7, 47.0 | 77.1 |
+| MPICH 4 | 59.8, 59.2, 66.0, 49.6, 54.0, 68.5 | 59.5 | 258, 288, 266, 240, 211 | 258 |
+| MPICH 5 | 56.9, 69.5, 49.5, 67.3, 58.2, 84.7 | 62.8 | 232, 244, 281, 252, 213 | 244 |
+| Open MPI 4 | 54.7, 68.7, 69.1, 47.9, 116.0, 108.5 | 68.9 | 259, 231, 227, 222, 232 | 231 |
+| the best peer's step over ours | 1.52, 1.23, 0.99, 0.94, 1.08, 0.80 | **1.19** | 4.3, 4.2, 5.1, 5.2, 5.1 | **5.2** |
+
+**The aim is met with loss, and missed without,** where some peer was faster in three of the six turns. Our time limit cut off a seventh turn after Sluice (49.2), MPICH 4 (77.6) and `bd9037a` (68.9).
+All digests agreed, except that two peers' runs with loss reached their limit of 8 s and so had fewer steps. Every library was slower than in the sitting before. Bare sockets were not run again.
+
+The series' incast ran without loss, in five turns with 55 recoveries for each build. Their median was 40 ms against `bd9037a`'s 38, and the longest 125 against 78. Both resent just under 5% of their bytes.
+In the one that took over 100 ms, the last machine heard nothing for 66 ms.
