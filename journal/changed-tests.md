@@ -586,6 +586,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | MC2 | `writers_wait_for_room_on_a_machine_with_over_64_ranks` hung once on a loaded host, with ranks 0 to 2 in round 6 and the next ranks in round 7. The filler stopped rank 0 after 20 ms, whether or not that had ended the last round's broadcast. The waiter, which alone continues it, was still waiting for that end. The filler now waits for it too. Rounds, pauses and the limit are the same | **As strict.** The test deadlocked itself, outside MPI. The new wait comes before the inbox is filled and makes no call, so it can hide no lost wake-up. |
 | MC3 | `AHelperLeavesALaneToTheRankThatIsWatchingIt` demanded that a helper take a lane as soon as its reader's wait ends. It now demands that it does not, and that it does within 64 sweeps | **As strict against the new rule.** Both sides of it are exact. |
 | MC4 | A simulated rank no longer draws whether it reads a lane without a poll, since real ones never do | **As strict.** No check has changed, and a seed draws the same faults. But seeds with lanes take another course, and we did not try whether those that tests name would still fail without their fixes. |
-| SM1 | Simulator seed 72824666 failed because [port scans delayed its start by a second](promises-checked.md), and the checker excused nothing for strangers. It now excuses 1 s, but only when a machine that strangers have visited closes a real dial to make room in its lobby. No seed takes another course | Not yet judged. |
-| SM2 | Seed 73774218 hung because a simulated rank that computes did not advance its nonblocking collectives, as a real one does. It now does so before computing for 40 ms or more, if its inbox holds a packet that is not quiet. The real rank waits 2 ms at most. No check has changed | Not yet judged. |
-| HF1 | `test_large.WithinAMachine` had never been registered with CTest, and now is. No check has changed | Not yet judged. |
+| SM1 | Simulator seed 72824666 failed because [port scans delayed its start by a second](promises-checked.md), and the checker excused nothing for strangers. It now excuses 1 s, but only when a machine that strangers have visited closes a real dial to make room in its lobby. No seed takes another course | **Sound, and narrow.** The old check was wrong, since a dial that is pushed out may cost time. The only close during an accept is that of a full lobby, and a stranger's own connection excuses nothing. The excuse moves only the two clocks for hangs, by 1 s, and no deadline for an error. The seed passes, but no test names it. |
+| SM2 | Seed 73774218 hung because a simulated rank that computes did not advance its nonblocking collectives, as a real one does. It now does so before computing for 40 ms or more, if its inbox holds a packet that is not quiet. The real rank waits 2 ms at most. No check has changed | **As strict.** The model was wrong: a real rank with `has_tasks` is woken by any packet that is not quiet. The simulated one is woken only once, as it begins to compute, so it gets no wake-up that a real one lacks. Packets that come later still do not wake it, so the simulator checks only a part of C3. The seed passes, but no test names it. |
+| HF1 | `test_large.WithinAMachine` had never been registered with CTest, and now is. No check has changed | **Stricter.** The test now runs, and its file is the same. |
+| HF2 | The fake port of `scripted_endpoint.h` can now refuse packets, that of `side.h` counts the bytes that it fills, and the network of `flight_limit_test.cpp` can share least flights. New cases need that. None had failed | The review added this row. **As strict.** The old cases use none of it, and no check has changed. The cases for reading halos past the caches came and went with that code. |

@@ -303,3 +303,39 @@ Two healthy jobs ended with "machine 2 was silent for 23.0 s". None of six did a
 **The check's own mistakes.** In two first trials of N3 no recovery met the cut, so they are not counted.
 
 **Not checked here:** the notice of a long wait for Slurm, and anything else under Slurm; the memory of 52 connections; the fuzzers and sanitizers, which the CI runs; a real GPU; and more than one host.
+
+## The check after the last speed changes
+
+This was made on `ad849092` by a model that wrote none of the code, with the same promises and method. No failure was rerun.
+About 45 jobs at a time shared 32 cores. **No message or result was wrong. One job broke B11, in a way that the limits name.**
+
+| Check | Result |
+|---|---|
+| 129 recorded jobs with chosen faults, and 24 doctored records | All kept their promises, with 252 faults, 1,833,290 messages and 5,751 recoveries. Every doctored record was rejected. The latest error came after 26.4 s |
+| 1,000 with random faults (seeds 4000000 to 4000999) | **999 kept them,** with 2,721 faults, 9,858,236 messages and 47,828 recoveries in all. The latest error came after 26.4 s |
+| 150 with the wider client (seeds 4004000 to 4004149) | All kept them, with 418 faults and 6,447 recoveries |
+| Lanes in those jobs | 924 of the 1,279 reported packets on lanes, 8.4 million in all |
+| 60 with restarts (seeds 4005000 to 4005059) | All kept R1 and R2, with 80 faults and 104 attempts |
+| 925,000 simulator seeds (110000000 to 110924999) | None failed |
+
+**In 4000398 a job survived a cut of 11.5 s,** where B11 demands an error. Machine 2 was cut off while machine 0's cable was held to 1 Mbit/s. The job finished with the right results.
+[The limits](../docs/limits.md#failure) say that this may happen, and the faults are those of [a known case](bugs/congestion-elsewhere-forgives-a-cut.md). We did not trace the verdict in this run.
+The code of the agent and its links has not changed since `b3f35a8d`.
+
+**What is new since `b3f35a8d`** was also tried with small programs on `ad849092`, beside that load. 66 jobs checked the bytes and order of 492,040 messages, and 41,981 cancels.
+
+| Id | Promise | Trial | Result |
+|---|---|---|---|
+| Q1 | A send to oneself that goes straight into the pool keeps its order, can be cancelled, and wakes a thread that waits. | Such sends amid a flood, with gaps, synchronous and buffered sends, every kind of probe, threads, and pools from 16 KiB | Kept |
+| Q2 | A queued send completes though only the last asks for an acknowledgement. | Up to 399 sends were queued under send limits from 16 KiB. The first were awaited while the rest stayed unreceived, or were cancelled | Kept, also with stopped ranks |
+| Q3 | The new ways of copying alter no byte, and write none outside the buffer. | Halos of 16 kB to 2.2 MB, with odd lengths and alignments. We did not count how many went past the caches | Kept |
+| Q4 | Connections that share their least flight all move. | Every rank sent to every other, with up to 28 ranks and up to 16 nodes, and ranks were stopped at random | Kept. No cable was slowed or cut in these jobs |
+| Q5 | An inbox that rewinds after one page loses no packet and no wake-up. | Dialogues of 4 to 64 kB in 24 young jobs, 20 of them with stopped ranks | Kept |
+
+**A new window in Q5.** Between the two stores of `PacketRing::rewind`, a young inbox now looks full to a writer, though it is empty. By our reading the reader wakes such a writer in its next round.
+We have no result from a trial that holds a reader in that window.
+
+**The check's own mistake.** Its program first demanded that every unmatched send can be cancelled, and so failed at `bd9037a` too. [The manual](../docs/mpi.md) excepts short sends that were held back.
+It now demands that such a send is either cancelled or delivered, as its status says.
+
+**Not checked here:** the fuzzers and sanitizers, which the CI runs; libfabric; a real GPU; Slurm; and more than one host.
