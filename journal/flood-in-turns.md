@@ -1,6 +1,6 @@
 # The floods and the bursts, phase by phase
 
-**Problem.** In [three sittings](speed-of-the-second-release.md#the-three-sittings) the mixed flood moved from 1.10 to 1.31 times the floor's step, and missed its 1.7 each time.
+**Problem.** In [three sittings](speed-of-the-second-release.md#the-four-sittings) the mixed flood moved from 1.10 to 1.31 times the floor's step, and missed its 1.7 each time.
 Was that a loss in the code? And where does the time beyond the floor's go?
 
 **Outcome.** The floods had lost nothing that we can measure. Three changes (`bef8a431`) make the mixed flood 2 to 8% faster, its late steps 12%, and `--burst 1000` 18% or more.

@@ -1,7 +1,7 @@
 # Halos against the floor
 
 ## The problem
-In [the last sitting](speed-of-the-second-release.md), halos of 48 KiB ran at 0.99 times the best peer's speed, after 1.29 and 1.32 in earlier ones. Halos of 1 MiB ran at 0.85. The aim is 1.1 for both.
+In [the third sitting](speed-of-the-second-release.md#the-four-sittings), halos of 48 KiB ran at 0.99 times the best peer's speed, after 1.29 and 1.32 in earlier ones. Halos of 1 MiB ran at 0.85. The aim is 1.1 for both.
 We suspected a regression or a slow mode in the first, and had no floor for the second.
 
 **At 48 KiB there was no regression, and the speed is now 1.10 to 1.20. At 1 MiB it is still 0.93, and a floor with no protocol reaches only 1.0.**
