@@ -61,6 +61,9 @@ Above 1, Sluice is faster, except in the last column.
 | 16 nodes | [the collector's calls](first-laps.md#where-the-steps-go): the halo and the receives | That explains a step 8% over MPICH's on a Zen 5. Here it is 19% over, and **no section divides it on a Zen 3.** |
 | 512 ranks | [tags and the way through agents](crowded-hosts.md#lanes-and-an-account-of-the-gap) | Of its 3.9 ms, 2.4 are a remainder. |
 
+The bursts and 16 nodes scored lower than in the third sitting, so we set its code (b3f35a8d) directly against ad849092, in three alternating runs on another idle machine.
+The bursts took 4,977, 4,588 and 4,836 µs before, and 4,630, 4,685 and 4,567 now. Sixteen nodes took 1,070, 982 and 970, and now 1,003, 1,052 and 1,012. The ranges overlap, so this shows no loss, but could hide one of 3%.
+
 These targets were not measured again here:
 
 | Target | Figure | Verdict |

@@ -176,3 +176,9 @@ goes by age. The failure's log was not kept, so this cause is inferred and not s
 
 **The tests of restarts can starve under ASan,** where a shot of `rtm` takes 29 s of processor time in place of 4. Eight of them on four busy cores all missed their first shot, before any fault. Two of them passed on 16 busy cores. Under a sanitizer
 each now reserves four of ctest's processors, and no limit has changed.
+
+## A thousand nodes beside other work
+
+At ad849092, `launch.scale` failed once while four simulators ran on the same host. One of its 1,000 agents stood still for 14.8 s, which rightly ends a job. The test is unchanged.
+In the next run of the suite it passed beside the same load, in 34 s where it usually takes 15 to 17. On an idle host, a job of that size took 7 s in each of three runs, and b3f35a8d took 8, 6 and 7 in between.
+So the start has not become slower. We think that the simulators starved the agents on their cores, since Linux divides a core among sessions first, but did not trace it.
