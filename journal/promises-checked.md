@@ -316,7 +316,7 @@ About 45 jobs at a time shared 32 cores. **No message or result was wrong. One j
 | 150 with the wider client (seeds 4004000 to 4004149) | All kept them, with 418 faults and 6,447 recoveries |
 | Lanes in those jobs | 924 of the 1,279 reported packets on lanes, 8.4 million in all |
 | 60 with restarts (seeds 4005000 to 4005059) | All kept R1 and R2, with 80 faults and 104 attempts |
-| 925,000 simulator seeds (110000000 to 110924999) | None failed |
+| 1,000,000 simulator seeds (110000000 to 110999999) | None failed |
 
 **In 4000398 a job survived a cut of 11.5 s,** where B11 demands an error. Machine 2 was cut off while machine 0's cable was held to 1 Mbit/s. The job finished with the right results.
 [The limits](../docs/limits.md#failure) say that this may happen, and the faults are those of [a known case](bugs/congestion-elsewhere-forgives-a-cut.md). We did not trace the verdict in this run.
