@@ -5,7 +5,7 @@ tests = test-release test-asan test-tsan
 compilations = compile-release compile-asan compile-tsan
 .PHONY: all packages demo check-demo deb clean test test-quick $(tests) $(compilations) lint sim fuzz soak endurance audit \
         test-1000-nodes test-verdict test-restarts test-figures test-100-ms test-rdma audit-guests bench \
-        test-newest-gcc test-arm test-conda-packages fortran-sweep
+        compile-newest-gcc compile-arm compile-fuzz test-newest-gcc test-arm test-conda-packages fortran-sweep
 
 all: packages
 	@cmake --preset release > /dev/null
@@ -36,7 +36,7 @@ clean:
 
 test:
 	@tools/install-packages build test deb lint
-	@tools/run-checks
+	@tools/run-checks $(MEANWHILE)
 
 # For use between merges.
 test-quick: compile-release
@@ -59,7 +59,10 @@ lint:
 
 # ---- Other platforms, and other people's builds. The first and the last need micromamba.
 
-test-newest-gcc test-arm: all
+compile-newest-gcc compile-arm: compile-%: packages
+	tools/build-$*
+
+test-newest-gcc test-arm: test-%: all compile-%
 	@tools/install-packages test
 	tools/$@
 
@@ -77,11 +80,13 @@ sim: all
 fortran-sweep: all
 	cd tests/languages && PYTHONPATH=../support nice python3 -B buffer_sweep.py --jobs $(SIM_JOBS)
 
-FUZZ_INPUTS ?= 10000000
-fuzz:
+compile-fuzz:
 	@tools/install-packages build fuzz
 	@cmake --preset fuzz > /dev/null
 	@cmake --build --preset fuzz
+
+FUZZ_INPUTS ?= 10000000
+fuzz: compile-fuzz
 	tools/run-fuzzers $(FUZZ_INPUTS)
 
 unittest = PYTHONPATH=../support python3 -m unittest

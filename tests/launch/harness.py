@@ -129,7 +129,7 @@ class LaunchTest(unittest.TestCase):
     def processes(self):
         """{pid: name} of all that this test has started, however indirectly."""
         found = {}
-        for entry in Path("/proc").glob("[0-9]*"):
+        for entry in processes.folders():
             try:
                 if self.tag.encode() in (entry / "environ").read_bytes():
                     found[processes.Pid(entry.name)] = (entry / "comm").read_text().strip()

@@ -22,5 +22,5 @@ if(NOT SLUICE_SANITIZE)  # a sanitizer is slow, and holds on to memory that has 
   sluice_job_tests(libfabric Pace ${whole_machine})
   sluice_job_tests(libfabric Memory 4)
   set_tests_properties(libfabric.libfabric.Memory.flat_over_100000_transfers
-                       PROPERTIES TIMEOUT 900 COST ${starts_first})
+                       PROPERTIES TIMEOUT 900 COST ${starts_before_all})
 endif()

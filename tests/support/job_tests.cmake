@@ -7,6 +7,9 @@ set(whole_machine 1024)
 # ctest starts the tests with the highest COST first, and in a fresh build it knows no costs. A test
 # that takes about a minute or more gets this one, or the run would end with it running alone.
 set(starts_first 1000)
+# One that also asks for several processors must come before those. Otherwise tests that ask for one
+# take each processor that becomes free, and it starts last.
+set(starts_before_all 10000)
 # Next come the groups in which some take 20 s. The short tests come last, and fill the gaps.
 set(starts_early 100)
 
@@ -22,7 +25,7 @@ endfunction()
 function(sluice_python_test name what)
   set(environment PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/support
                   TEST_BUILD_DIR=${CMAKE_BINARY_DIR} TEST_SANITIZERS=${SLUICE_SANITIZE})
-  add_test(NAME ${name} COMMAND Python3::Interpreter -B -m unittest ${what}
+  add_test(NAME ${name} COMMAND python3 -B -m unittest ${what}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
   set_tests_properties(${name} PROPERTIES ENVIRONMENT "${environment}" ${ARGN})
 endfunction()

@@ -1,7 +1,9 @@
 """Finds, measures and ends the processes that this test started, and no others."""
 
 import contextlib
+import contextvars
 import ctypes
+import functools
 import os
 import resource
 import signal
@@ -11,6 +13,10 @@ from pathlib import Path
 
 PR_SET_CHILD_SUBREAPER = 36
 USUAL_OPEN_FILES = 1024
+INIT, KERNEL_THREADS = "1", "2"
+# `isolate` adopts orphans, so all of a test's processes stay below it.
+TEST_ROOT = os.environ.get("TEST_ROOT_PID", INIT)
+_is_polling = contextvars.ContextVar("is_polling", default=False)
 
 
 def adopt_orphans():
@@ -70,6 +76,23 @@ def descendants(pid):
     return found
 
 
+@functools.cache
+def _may_be_ours(pid, _inode):
+    """The inode of its folder tells it from a later process with the same id."""
+    while pid != TEST_ROOT:
+        if pid in (INIT, KERNEL_THREADS):
+            return False
+        pid = status(pid).get("PPid", TEST_ROOT)  # a parent that has just gone proves nothing
+    return True
+
+
+def folders():
+    """The processes' folders in /proc. A condition of wait_until() gets none that are known to be
+    other tests', since reading thousands of them in every turn would keep a core busy."""
+    return [Path(entry.path) for entry in os.scandir("/proc") if entry.name.isdigit()
+            and (not _is_polling.get() or _may_be_ours(entry.name, entry.inode()))]
+
+
 def send_signal(pids, number):
     """A plain number will do only for a process that cannot have been collected."""
     for pid in pids:
@@ -118,7 +141,9 @@ def cpu_seconds(pid):
 def wait_until(condition, seconds, what, every=0.05):
     """Returns the condition's first true value."""
     deadline = time.monotonic() + seconds
-    while not (result := condition()):
+    polling = contextvars.copy_context()
+    polling.run(_is_polling.set, True)
+    while not (result := polling.run(condition)):
         if time.monotonic() > deadline:
             raise AssertionError(f"waited {seconds:.0f} s in vain for {what}")
         time.sleep(every)
