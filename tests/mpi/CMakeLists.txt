@@ -76,6 +76,10 @@ foreach(suite ${suites})
   sluice_python_test(mpi.${suite} test_library.${suite})
 endforeach()
 sluice_job_tests(open_bugs OpenBugs 2)
+# One counts waits of 8 ms, and the other must meet a pause of 2 s.
+set_tests_properties(mpi.open_bugs.OpenBugs.a_long_nonblocking_sum_goes_on_while_a_rank_computes
+                     mpi.open_bugs.OpenBugs.status_shows_a_reader_that_pauses_for_a_waiting_writer
+                     PROPERTIES PROCESSORS ${whole_machine} LABELS whole_machine COST 0)
 sluice_job_tests(hard_cases LegalPrograms 3)
 sluice_job_tests(hard_cases OutOfStep 1)
 sluice_job_tests(hard_cases Faults 2)

@@ -40,13 +40,8 @@ class OpenBugs(JobTest):
 
     @unittest.skipIf(SANITIZED, "it measures time")
     def test_a_long_nonblocking_sum_goes_on_while_a_rank_computes(self):
-        """A busy host can only add stalls, so one good run is enough."""
-        for _ in range(8):
-            if self.result_of("stated_bounds", "slow_sums_of_128_kib", nodes=2) < 25:
-                return
-            if self.result_of("stated_bounds", "slow_sums_of_8_kib", nodes=2) > 5:
-                self.skipTest("the host is so busy that short sums stall too")
-        self.fail("the sums stalled")
+        stalls = self.result_of("stated_bounds", "slow_sums_of_128_kib", nodes=2)
+        self.assertLess(stalls, 15, "the sums stalled")
 
     @open_bug("memory-outside-the-sum", "the memory grew with the message")
     def test_sendrecv_replace_takes_no_memory_of_its_messages_size(self):
@@ -73,7 +68,4 @@ class OpenBugs(JobTest):
             shown += status.stdout
             time.sleep(0.1)
         self.assertEqual(job.wait(120), 0)
-        if waiting.search(shown):
-            return
-        self.assertNotRegex(shown, r"running, last in MPI_Win_lock.*\[.*2\]")
-        self.skipTest("the host is so busy that the pause was missed")
+        self.assertRegex(shown, waiting)
