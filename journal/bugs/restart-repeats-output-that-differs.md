@@ -10,4 +10,7 @@ outputs are put together. Lines that are all alike, or come in another order, [n
 **Still open.** Making no restart after input and output closed it for filters, and was undone since it refuses every job with a deck and a log. The
 two print the same bytes, so no rule serves both: "71 a" and then "72 a" are one record with two process ids, or steps 71 and 72 of a program that resumed.
 
-**Test.** `test_the_results_of_a_filter_that_stamps_them_come_once` in `tests/launch/restarts/test_repeated_input.py` is expected to fail.
+One case had been lost when repeats ceased to be dropped, and its test with it: 9 million lines that came twice gave exit code 0 if a single later line differed. Bringing the test back showed that.
+Now the same first 64 MiB from a rank, or with a front from a machine, count as a repeat whatever follows.
+
+**Test.** `test_a_repeat_of_more_than_64_mib_is_told_from_a_program_that_resumes` passes. `test_the_results_of_a_filter_that_stamps_them_come_once` in `tests/launch/restarts/test_repeated_input.py` is expected to fail.

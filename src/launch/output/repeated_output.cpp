@@ -3,41 +3,59 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/types.h"
+
 namespace sluice::launch {
+namespace {
+
+// No greeting of a program that resumes is this long, so what follows it cannot excuse it.
+constexpr std::uint64_t kLongestBanner = 64 * kMiB;
+
+std::uint64_t fnv_1a(std::uint64_t hash, unsigned char byte) {
+  return (hash ^ byte) * 0x100000001b3;
+}
+
+}  // namespace
 
 void RepeatedOutput::note(Reader& reader, std::string_view text) {
   for (std::uint32_t last = last_attempt_; last < reader.attempt;)
     last_attempt_.compare_exchange_weak(last, reader.attempt);
+  const auto add_to = [&](Sample Record::*sample) {
+    (of_all_.*sample).add(reader.line_hash, reader.attempt);
+    if (reader.has_input) (of_inputs_reader_.*sample).add(reader.line_hash, reader.attempt);
+  };
   for (const unsigned char byte : text) {
-    reader.hash = (reader.hash ^ byte) * 0x100000001b3;  // FNV-1a
-    if (!reader.has_ended_a_line && std::has_single_bit(++reader.first_length)) {
-      of_all_.beginnings.add(reader);
-      if (reader.has_input) of_inputs_reader_.beginnings.add(reader);
-    }
+    reader.line_hash = fnv_1a(reader.line_hash, byte);
+    reader.whole_hash = fnv_1a(reader.whole_hash, byte);
+    if (++reader.length == kLongestBanner) long_beginnings_.add(reader.whole_hash, reader.attempt);
+    if (!reader.has_ended_a_line && std::has_single_bit(reader.length)) add_to(&Record::beginnings);
     if (byte != '\n') continue;
-    of_all_.lines.add(reader);
-    if (reader.has_input) of_inputs_reader_.lines.add(reader);
-    reader = {.attempt = reader.attempt, .has_input = reader.has_input, .has_ended_a_line = true};
+    add_to(&Record::lines);
+    reader.line_hash = Reader::kHashOfNothing;
+    reader.has_ended_a_line = true;
   }
 }
 
 bool RepeatedOutput::is_found() const {
-  return has_input_ &&
-         (of_all_.is_repeated_by(last_attempt_) || of_inputs_reader_.is_repeated_by(last_attempt_));
+  return has_input_ && (of_all_.is_repeated_by(last_attempt_) ||
+                        of_inputs_reader_.is_repeated_by(last_attempt_) ||
+                        long_beginnings_.is_repeated_by(last_attempt_));
 }
 
 bool RepeatedOutput::Record::is_repeated_by(std::uint32_t attempt) const {
-  const Sample& sample = lines.has_any_before(attempt) ? lines : beginnings;
-  return sample.has_any_before(attempt) && sample.is_all_printed_by(attempt);
+  return (lines.has_any_before(attempt) ? lines : beginnings).is_repeated_by(attempt);
 }
 
-void RepeatedOutput::Sample::add(const Reader& line) {
-  Place& place = places_[line.hash % places_.size()];
-  if (std::uint64_t held = 0;
-      !place.hash.compare_exchange_strong(held, line.hash) && held != line.hash)
+bool RepeatedOutput::Sample::is_repeated_by(std::uint32_t attempt) const {
+  return has_any_before(attempt) && is_all_printed_by(attempt);
+}
+
+void RepeatedOutput::Sample::add(std::uint64_t hash, std::uint32_t attempt) {
+  Place& place = places_[hash % places_.size()];
+  if (std::uint64_t held = 0; !place.hash.compare_exchange_strong(held, hash) && held != hash)
     return;
   Tally old = place.tally;
-  while (!place.tally.compare_exchange_weak(old, old.with_line_of(line.attempt))) {
+  while (!place.tally.compare_exchange_weak(old, old.with_line_of(attempt))) {
   }
 }
 

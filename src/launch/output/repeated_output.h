@@ -2,7 +2,7 @@
 //
 // A restart gets the whole input again, so a filter prints its first results again. But a program
 // that resumes may print the very same lines as new results. So nothing is dropped, and a job whose
-// last attempt has printed again every line of the earlier ones is no success. The output of the
+// last attempt has printed again every line of the earlier ones is told of. The output of the
 // input's reader is also judged by itself, so that other ranks' lines cannot excuse it.
 #pragma once
 
@@ -15,19 +15,23 @@ namespace sluice::launch {
 
 inline constexpr const char* kOutputWasRepeated =
     "the ranks have finished, but after the restart they read their input again and printed all of "
-    "their earlier output again, so it may hold results twice; if that does no harm, have "
-    "rank 0 print SLUICE_ATTEMPT, and else have it open its output file itself";
+    "their earlier output again, so it may hold results twice";
+inline constexpr const char* kCureForRepeat =
+    "; if it is a log, add 2>&1, and else have the program open its output file itself";
 
 // Lives in shared memory, for all forwarders. It keeps a sample of the lines, in any order.
 class RepeatedOutput {
  public:
-  // One pipe's place in its present line.
+  // How far one pipe has been read.
   struct Reader {
+    static constexpr std::uint64_t kHashOfNothing = 0xcbf29ce484222325;
+
     std::uint32_t attempt = 0;
     bool has_input = false;
-    std::uint64_t hash = 0xcbf29ce484222325;
     bool has_ended_a_line = false;
-    std::uint64_t first_length = 0;
+    std::uint64_t line_hash = kHashOfNothing;
+    std::uint64_t whole_hash = kHashOfNothing;
+    std::uint64_t length = 0;
   };
 
   void note(Reader& reader, std::string_view text);
@@ -50,11 +54,13 @@ class RepeatedOutput {
   // The first line to take a place keeps it.
   class Sample {
    public:
-    void add(const Reader& line);
+    void add(std::uint64_t hash, std::uint32_t attempt);
     bool has_any_before(std::uint32_t attempt) const;
-    bool is_all_printed_by(std::uint32_t attempt) const;
+    bool is_repeated_by(std::uint32_t attempt) const;
 
    private:
+    bool is_all_printed_by(std::uint32_t attempt) const;
+
     struct Place {
       std::atomic<std::uint64_t> hash;
       std::atomic<Tally> tally;
@@ -71,6 +77,7 @@ class RepeatedOutput {
 
   Record of_all_;
   Record of_inputs_reader_;
+  Sample long_beginnings_;  // of the pipes that have had more than any banner
   std::atomic<std::uint32_t> last_attempt_ = 0;
   std::atomic<bool> has_input_ = false;
 };

@@ -82,6 +82,30 @@ class OnOneHost(LaunchTest):
             run = self.start("-n", 2, "--restarts", 2, "--label", "sh", "-c", script, stdin=records)
         self.assertEqual((run.code, REPEATED in run.err, len(run.lines())), (1, True, 32), run.err)
 
+    def test_a_repeat_of_more_than_64_mib_is_told_from_a_program_that_resumes(self):
+        for second, code in (
+            ("seq 9000000; echo 1", 1),
+            ("seq 9000000; echo 2", 1),
+            ("seq 9000000 18000000", 0),
+        ):
+            script = (
+                f"read line; if [ $SLUICE_ATTEMPT = 0 ]; then seq 9000000; echo 1; else {second}; fi"
+            )
+            run = next(self.in_each_form(script, "< in > >(wc -l > seen)"))
+            self.assertEqual(
+                (run.code, REPEATED in run.err, self.seen()), (code, code == 1, "18000002\n"), second
+            )
+
+    def test_a_log_that_has_our_lines_in_it_may_repeat_its_banner(self):
+        script = f"read deck; echo banner; {FIRST_DIES}; echo 42"
+        for rest in "> seen 2>&1", "> >(cat > seen) 2>&1":
+            for run in self.in_each_form(script, f"< in {rest}"):
+                self.assertEqual(run.code, 0, self.seen())
+                lines = self.seen().splitlines()
+                printed = [line for line in lines if not line.startswith("sluice: ")]
+                self.assertEqual(printed, ["banner", "banner", "42"])
+                self.assertIn(REPEATED, lines[-1])
+
     def test_the_log_of_a_program_that_resumes_keeps_all_attempts(self):
         for script, log in (
             ("echo banner; echo $SLUICE_ATTEMPT", "banner\n0\nbanner\n1\n"),
