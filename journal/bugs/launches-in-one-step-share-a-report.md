@@ -6,6 +6,9 @@
 
 **Cause.** `name_of_this_launch` takes a step for one launch, and then adds neither the time nor the process id.
 
-**Still open.** No fix has been tried yet.
+**Fix.** A step's number alone names a job only if the step can run no other: `srun` has started the ranks, or this very `sluice run` as its only job. Any other gets the time and a process id too.
+The same mistake hit another MPI's `mpiexec` within a step, and a step whose tasks are separate jobs. Keeping the short name unless its file exists was turned down, since jobs that run at once find no file.
 
-**Test.** `tests/launch/output/test_reports_of_one_step.py` is expected to fail.
+**Test.** `tests/launch/output/test_reports_of_one_step.py`, and under a real Slurm the last two tests of `tests/launch/under_slurm/test_slurm_defaults.py`.
+
+**Cost.** A script that `srun` starts, and that must know its report's path, gives `--job-name`.

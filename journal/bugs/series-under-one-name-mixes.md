@@ -10,6 +10,11 @@
 tell that from a healthy start](series-of-equal-commands-mixes.md). So does a series within one step of Slurm. Demanding a name there would refuse
 every `srun` of a wrapper script.
 
+No fix is possible that lets sound jobs run. Let each machine run `for shot in 7 8; do fetch $shot > model && sluice run ...; done`. In one history, machine 1's first fetch fails after
+a second, and its next takes another. In the other, its first fetch takes two seconds. In both, each machine starts its first `sluice run` at the same time, with the same words, variables, folder and parent, and
+nothing of Sluice's has run before. Only the bytes of `model` differ, and a sound job's machines may each have their own part of a model. So whatever refuses the first history refuses the second.
+Counting a step's launches gives 1 on each machine in both.
+
 **Test.** In `tests/launch/join/test_series.py`, `test_a_schedulers_whole_job_does_not_serve_as_the_name` passes, and
 `test_two_shots_under_one_name_form_no_job` is expected to fail.
 

@@ -24,6 +24,9 @@ void forget_the_submitters_step();
 // If srun has started this process on each of several nodes. Throws LaunchError.
 std::optional<SlurmPlace> place_in_slurm_step();
 
+// Whether srun has started this very process, and so no other job in its step.
+bool is_whole_slurm_step(bool joins_other_tasks);
+
 // In a batch script or salloc's shell, how many nodes the allocation has. Anywhere else, 1.
 int nodes_to_spread_over();
 

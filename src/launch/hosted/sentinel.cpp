@@ -61,8 +61,7 @@ bool is_being_ended() {
 
 // No agent may have come so far as to remove the report of an earlier job.
 void withdraw_earlier_report(FileTime written_before = FileTime::max()) {
-  const std::string path =
-      expand_job_name(pmi::setting_in("SLUICE_REPORT"), pmi::setting_in("SLUICE_JOB_NAME"));
+  const std::string path = report_path_under_another_launcher();
   if (path.empty()) return;
   Errands work;  // the job's end must not wait for a file server
   work.add([path, written_before] {

@@ -48,8 +48,10 @@ class Report(LaunchTest):
             self.assertIn(report["started_at"] + ", as line/7", summary.out)
 
     def test_a_job_without_a_name_goes_by_its_schedulers_or_gets_a_file_of_its_own(self):
-        for env in ({"SLURM_JOB_ID": "12", "SLURM_STEP_ID": "3"}, *[{}, {"SLURM_JOB_ID": "12"}] * 2):
-            self.assert_succeeds(self.start("-n", 1, "--report", "report-%j", subject(), "sum", env=env))
+        step = {"SLURM_JOB_ID": "12", "SLURM_STEP_ID": "3", "SLURM_STEP_NUM_TASKS": "1"}
+        as_task = ("sh", "-c", 'SLURM_TASK_PID=$$ exec "$@"', "sh", SLUICE, "run", "-n", 1)
+        for env in (step, *[{}, {"SLURM_JOB_ID": "12"}] * 2):
+            self.assert_succeeds(self.start_command(*as_task, "--report", "report-%j", subject(), "sum", env=env))
         self.assertEqual(len(list(self.directory.glob("report-*"))), 5)
         self.assertEqual(json.loads((self.directory / "report-12.3").read_text())["job_name"], "12.3")
 

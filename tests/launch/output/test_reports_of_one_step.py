@@ -1,11 +1,9 @@
 """With %j, each job has a report of its own."""
 
 from harness import LaunchTest, subject
-from open_bug import open_bug
 
 
 class OneStep(LaunchTest):
-    @open_bug("launches-in-one-step-share-a-report", "1 != 2 : reports")
     def test_two_jobs_within_one_slurm_step_keep_both_reports(self):
         step = {"SLURM_JOB_ID": "12", "SLURM_STEP_ID": "3"}
         for _ in range(2):

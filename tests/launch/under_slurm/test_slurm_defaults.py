@@ -3,8 +3,8 @@
 
 import hosted
 import slurm
-from harness import subject, sums, wait_until
-from job_test import SLUICE
+from harness import SECRET, endless_input, subject, sums, wait_until
+from job_test import HYDRA, SLUICE
 
 
 class Defaults(slurm.SlurmTest):
@@ -30,3 +30,29 @@ class Defaults(slurm.SlurmTest):
                                  env={**hosted.LIBRARY, "SLUICE_REPORT": "report-%j"})
         self.finish(run)
         self.assertEqual(len(list(self.directory.glob("report-*"))), 2, "reports")
+        self.assert_reports_are_named(r"\d+\.\d+", 2)
+
+    def assert_reports_are_named(self, pattern, count):
+        reports = list(self.directory.glob("report-*"))
+        self.assertEqual(len(reports), count, reports)
+        for report in reports:
+            self.assertRegex(report.name, f"^report-{pattern}$")
+            report.unlink()
+
+    def run_step(self, *arguments):
+        self.finish(self.start_command("srun", "--quiet", *arguments, subject(), "sum", stdin=endless_input(),
+                                       env={**hosted.LIBRARY, "SLUICE_REPORT": "report-%j",
+                                            "SLUICE_SECRET": SECRET}))
+
+    def test_a_job_that_is_a_whole_step_has_its_name(self):
+        for nodes in 1, 2:
+            self.run_step("-N", nodes, SLUICE, "run", "-n", 2)
+            self.assert_reports_are_named(r"\d+\.0", 1)
+
+    def test_jobs_that_share_a_step_have_a_report_each(self):
+        twice = ("-n", 1, "sh", "-c", '"$@" && "$@"', "sh")
+        for step in ((*twice, SLUICE, "run"),
+                     (*twice, *HYDRA, "-hosts", "localhost"),
+                     ("-N", 2, SLUICE, "run", "--local-nodes", 1)):
+            self.run_step(*step, "-n", 2)
+            self.assert_reports_are_named(r"\d+\.0-.*", 2)
