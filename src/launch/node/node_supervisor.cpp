@@ -211,8 +211,7 @@ void NodeSupervisor::on_child_exited(const EndedChild& child) {
   launch_.sessions.forget_if_empty(child.group);
   if (const auto rank = running_.extract(child.pid)) {
     stopped_.erase(rank.mapped());
-    has_any_rank_expected_sigterm_ |=
-        child.expected_sigterm || survivable_signal_of(wait_status) == SIGTERM;
+    may_a_rank_have_obeyed_sigterm_ |= may_have_obeyed_sigterm(child, rank.mapped());
     if (const int error = exec_errors_[rank.mapped() - first_rank_]) {
       fail_to_start(rank.mapped(), fmt::format("{}: {}", program_of(launch_, rank.mapped()).path,
                                                std::strerror(error)));
@@ -253,11 +252,19 @@ void NodeSupervisor::tell_of_exit(RankId rank, int wait_status) {
   held_exit_ = {rank, wait_status};
 }
 
+// A process may drop its handler as it exits, as Python does. So only our library can vouch that
+// there was none, and only for its own process.
+bool NodeSupervisor::may_have_obeyed_sigterm(const EndedChild& child, RankId rank) const {
+  if (child.expected_sigterm || survivable_signal_of(child.wait_status) == SIGTERM) return true;
+  return WIFEXITED(child.wait_status) &&
+         (!service_->has_entered_init(rank) || wrapped_.contains(rank));
+}
+
 // Its SIGTERM may reach the ranks so long before us that they have written a checkpoint and exited.
 // If the whole job is on this host, that would count as the user's stop anyway.
 bool NodeSupervisor::may_have_obeyed_a_shutdown() const {
   return !is_whole_job_here(launch_.options) &&
-         (has_any_rank_expected_sigterm_ || service_->has_any_rank_expected_sigterm());
+         (may_a_rank_have_obeyed_sigterm_ || service_->has_any_rank_expected_sigterm());
 }
 
 Time NodeSupervisor::exit_is_held_until() const {
@@ -475,10 +482,7 @@ pid_t NodeSupervisor::process_to_signal(pid_t child, RankId rank) {
 void NodeSupervisor::on_started() {
   trap_.reset();
   for (const auto& [child, rank] : running_) {
-    const pid_t program = service_->wrapped_program(rank);
-    if (program != 0) wrapped_.insert(rank);
-    // Another library does not tell, and only the wrapper will see that program's end.
-    has_any_rank_expected_sigterm_ |= program != 0 && !service_->machine();
+    if (service_->wrapped_program(rank) != 0) wrapped_.insert(rank);
   }
   user_signals_.on_job_started();
 }

@@ -94,6 +94,7 @@ class NodeSupervisor {
   void on_interrupt(int signal);
   void keep_time_limit();
   void tell_of_exit(RankId rank, int wait_status);
+  bool may_have_obeyed_sigterm(const EndedChild& child, RankId rank) const;
   bool may_have_obeyed_a_shutdown() const;
   Time exit_is_held_until() const;
   void release_held_exit();
@@ -162,7 +163,7 @@ class NodeSupervisor {
     int wait_status;
   };
   std::optional<HeldExit> held_exit_;
-  bool has_any_rank_expected_sigterm_ = false;
+  bool may_a_rank_have_obeyed_sigterm_ = false;
   bool has_sigterm_killed_a_wrapper_ = false;
   std::set<RankId> sent_sigterm_;
   std::set<RankId> wrapped_;  // ranks whose program was below a wrapper when the job started

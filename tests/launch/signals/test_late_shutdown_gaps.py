@@ -8,9 +8,8 @@ import unittest
 
 import processes
 import ssh_hosts
-from harness import wait_until
+from harness import subject, wait_until
 from job_test import SANITIZED
-from open_bug import open_bug
 from signals.test_ranks_signalled_first import shut_down_rank_first
 
 SAVING_SCRIPT = """import os, signal, sys, time
@@ -36,9 +35,12 @@ class OverSsh(ssh_hosts.SshTest):
         wait_until(lambda: not self.processes(), "the job to leave")
         self.assertEqual(code, 75, f"the shutdown is missed: {run.err}")
 
-    @open_bug("shutdown-of-a-python-script-exits-0", "the shutdown is missed")
     def test_a_python_script_that_obeys_a_shutdown_is_no_success(self):
         self.assert_counts_as_a_shutdown(SAVING_SCRIPT)
+
+    def test_a_python_wrapper_that_obeys_one_after_its_mpi_program_is_no_success(self):
+        program = f"import os; assert os.system('{subject()} sum') == 0\n"
+        self.assert_counts_as_a_shutdown(program + SAVING_SCRIPT)
 
     @unittest.skipIf(SANITIZED, "Python cannot load a sanitized library")
     def test_an_abort_that_obeys_a_shutdown_is_a_loss(self):
