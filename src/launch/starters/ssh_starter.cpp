@@ -1,8 +1,10 @@
 // For a list of hosts, ssh runs a keeper on each. The invitation goes on its standard input, where
 // `ps` does not show it, and the user's command and variables go over the keeper's own line.
+#include <elf.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <fstream>
 #include <iostream>
 #include <iterator>
 #include <map>
@@ -25,12 +27,18 @@ constexpr int kSshsOwnFailure = 255;
 constexpr Duration kLeastPause = std::chrono::seconds(5);
 constexpr Duration kPauseForReboot = std::chrono::seconds(10);
 
+// A user's script of that name is promised only the host and a command.
+bool is_ssh_itself(const std::string& program) {
+  if (!program.ends_with("/ssh")) return program == "ssh";
+  return std::ifstream(program).get() == ELFMAG0;
+}
+
 std::vector<std::string> login_command() {
   const char* const chosen = std::getenv("SLUICE_SSH");
   std::istringstream text(chosen ? chosen : "");
   std::vector<std::string> words{std::istream_iterator<std::string>(text), {}};
   // A terminal would echo the invitation, with its secret. Of several such options the last counts.
-  if (!words.empty() && (words[0] == "ssh" || words[0].ends_with("/ssh")))
+  if (!words.empty() && is_ssh_itself(words[0]))
     words.emplace(std::ranges::find(words, "--"), "-T");
   if (!words.empty()) return words;
   return {"ssh", "-T", "-x", "-o", "BatchMode=yes", "-o", "ConnectTimeout=10"};

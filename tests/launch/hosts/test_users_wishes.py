@@ -31,3 +31,11 @@ class OverSsh(ssh_hosts.SshTest):
     def test_a_login_that_asks_for_a_terminal_does_not_show_the_secret(self):
         run = self.start_command(MPIEXEC, "-H", HOST, "true", env={"SLUICE_SSH": "ssh -tt"})
         self.assert_succeeds(run)
+
+    def test_a_script_that_is_named_ssh_gets_the_host_first(self):
+        script = self.directory / "bin/ssh"
+        script.parent.mkdir()
+        script.write_text(f'#!/bin/sh\n[ "$1" = {HOST} ] && exec ssh "$@"\n')
+        script.chmod(0o755)
+        run = self.start_command(MPIEXEC, "-H", HOST, "true", env={"SLUICE_SSH": str(script)})
+        self.assert_succeeds(run)
