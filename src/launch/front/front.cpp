@@ -293,6 +293,12 @@ std::string Front::host_of(KeeperId keeper) const {
   return options_.hosts.empty() ? whereabouts_[keeper].host_name : options_.hosts[keeper];
 }
 
+// Local nodes play separate hosts, and so do containers with networks of their own.
+bool Front::share_a_host(KeeperId one, KeeperId other) const {
+  if (options_.has_local_nodes()) return one == other;
+  return whereabouts_[one].network == whereabouts_[other].network;
+}
+
 Outcome Front::final_outcome() {
   Outcome outcome = coordinator_.outcome();
   outcome.exit_code = exit_code_after(interrupted_by_, outcome);

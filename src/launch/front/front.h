@@ -49,6 +49,7 @@ class Front : private Coordinator::Port {
   void raise_alarm(const JobFailure& failure) override;
   void say(const std::string& line) override { console_.say(line); }
   std::string host_of(KeeperId keeper) const override;
+  bool share_a_host(KeeperId one, KeeperId other) const override;
   std::vector<LostMachine> lost_machines() const;
   bool is_own_host_signalled() const override {
     return were_ranks_interrupted_ && sessions_.has_sweeper_had_sigterm();

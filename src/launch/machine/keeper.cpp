@@ -157,7 +157,8 @@ class Keeper {
                               options_.metrics_port());
       address = with_port(address, port_of(local_address(listener_.get())));
     }
-    line().send(Word::kReady, Whereabouts{os::host_name(), boot_id(), address.pack()});
+    line().send(Word::kReady,
+                Whereabouts{os::host_name(), boot_id(), own_network(), address.pack()});
   } catch (const std::runtime_error& error) {
     line().send(Word::kUnfit, error.what());
   }

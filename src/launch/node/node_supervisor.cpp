@@ -239,7 +239,10 @@ void NodeSupervisor::tell_of_exit(RankId rank, int wait_status) {
     ranks_ended_at_ += kSignalSpread;
     return;
   }
-  const bool may_be_the_cause = !service_->failure() || service_->failure()->declared_by == self_;
+  // Our ranks may have told of their signal to one elsewhere, which has then ended the job.
+  const std::optional<JobFailure>& first = service_->failure();
+  const bool may_be_the_cause =
+      !first || first->declared_by == self_ || first->blame.kind == Blame::Kind::kJob;
   if (may_be_the_cause && may_have_obeyed_a_shutdown() &&
       (WIFEXITED(wait_status) || WTERMSIG(wait_status) == SIGTERM))
     sigterm_may_come_until_ = os::now() + kSignalSpread;
@@ -457,7 +460,8 @@ void NodeSupervisor::begin_termination() {
           fmt::format("SIGTERM: the ranks have {} to finish; a second signal ends the job at once",
                       format_duration(launch_.options.grace)));
     }
-  } else if (!held_exit_ || !launch_.options.has_front()) {  // which knows whose SIGTERM it is
+  } else if (ranks_ended_at_ == kNever || !launch_.options.has_front()) {
+    // Once our ranks have ended, a front knows better whose SIGTERM it is.
     fail_as_interrupted(SIGTERM);
   }
   pass_on_sigterm();

@@ -6,6 +6,7 @@
 
 #include "launch/join/join_host.h"
 #include "os/exit_status.h"
+#include "os/host_name.h"
 
 namespace sluice::launch {
 namespace {
@@ -137,15 +138,36 @@ void Peer::advance_attempt(Time now) {
   sessions_.kill_all_at(regrouping_.lease_end(now));
   attempt_->renew_lease(regrouping_.lease_end(now));
   const std::optional<Outcome> outcome = attempt_->advance(now);
-  if (!outcome) return;
+  if (held_failure_) judge_held_failure(now);
+  if (!outcome || held_failure_) return;
   attempt_.reset();
   offsets_.hand_back();
-  outcome_ = *outcome;
+  const Outcome explained = std::exchange(loss_behind_failure_, std::nullopt).value_or(*outcome);
+  outcome_ = interrupted_by_ != 0 ? *outcome : explained;  // all hosts may have had that signal
   heed_interrupt();
-  regrouping_.on_ended(outcome_, now);
+  regrouping_.on_ended(explained, now);
   if (regrouping_.standing().news == Standing::News::kJobsEnd) return;
   if (interrupted_by_ == 0 && !has_lost_forwarder_) return network_.open_link_port();
   own_end_ = outcome_;
+}
+
+// A program may answer a shutdown with MPI_Abort or an exit, on any rank, and before the signal has
+// reached that host's keeper. So its failure ends the job only if no machine tells of a loss soon.
+void Peer::judge_held_failure(Time now) {
+  if (interrupted_by_ == SIGTERM && sessions_.has_sweeper_had_sigterm()) {
+    const std::string name = fmt::format("machine {} ({})", machine_, os::host_name());
+    regrouping_.on_failure(shutdown_failure(machine_, name), now);
+  }
+  if (const Outcome& news = regrouping_.standing().outcome;
+      news.blame.kind == Blame::Kind::kMachine && news.is_blame_certain()) {
+    loss_behind_failure_ = news;
+    if (interrupted_by_ == 0) console_.say(news.cause);
+  } else if (interrupted_by_ != 0 || now >= held_failure_->until) {
+    regrouping_.on_failure(held_failure_->failure, now);
+  } else {
+    return;
+  }
+  held_failure_.reset();
 }
 
 void Peer::on_word(Word word, const Message& body) {
@@ -159,7 +181,9 @@ void Peer::on_word(Word word, const Message& body) {
   const auto failure = body.get<JobFailure>();
   console_.say_job_failed(failure.cause);
   heed_interrupt();
-  regrouping_.on_failure(failure, os::now());
+  if (failure.blame.kind != Blame::Kind::kJob || failure.declared_by == kDeclaredByLauncher)
+    return regrouping_.on_failure(failure, os::now());
+  held_failure_ = {failure, os::now() + kSignalSpread + kHeartbeatInterval};
 }
 
 void Peer::on_interrupt(int signal) {

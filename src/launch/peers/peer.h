@@ -24,6 +24,7 @@ class Peer : private Regrouping::Port {
  private:
   void turn();
   void advance_attempt(Time now);
+  void judge_held_failure(Time now);
   void on_word(Word word, const Message& body);
   void on_interrupt(int signal);
   void on_child_exited(const EndedChild& child);
@@ -63,6 +64,12 @@ class Peer : private Regrouping::Port {
   std::optional<Attempt> attempt_;
   NodeId machine_ = 0;
   std::string seed_;
+  struct HeldFailure {
+    JobFailure failure;
+    Time until;
+  };
+  std::optional<HeldFailure> held_failure_;  // the other keepers have not been told of it yet
+  std::optional<Outcome> loss_behind_failure_;
   Outcome outcome_;
   std::optional<FinalReport> final_report_;
   std::string agents_report_;

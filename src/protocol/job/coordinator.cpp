@@ -75,7 +75,7 @@ void Coordinator::on_terminated(KeeperId keeper, bool is_by_scheduler, Time now)
   if (const auto seat = std::ranges::find(roster_, keeper); seat != roster_.end()) {
     terminations_.on_keeper_signalled(static_cast<NodeId>(seat - roster_.begin()), is_by_scheduler,
                                       machine_of(keeper) && can_explain_failure(now), now);
-  } else if (is_first) {
+  } else if (is_first && !is_on_the_only_host(keeper)) {
     terminations_.on_spare_signalled(now);
   }
 }
@@ -95,6 +95,10 @@ void Coordinator::on_hearsay(KeeperId keeper, NodeId machine, Time now) {
 // A shutdown may reach a rank, whose handler then exits or aborts, before it reaches the keeper.
 bool Coordinator::can_explain_failure(Time now) const {
   return now - kSignalSpread < jobs_own_failure_at_;
+}
+
+bool Coordinator::is_on_the_only_host(KeeperId keeper) const {
+  return std::ranges::all_of(roster_, [&](KeeperId id) { return port_.share_a_host(id, keeper); });
 }
 
 bool Coordinator::is_own_host_shutting_down() const {
@@ -302,7 +306,8 @@ void Coordinator::judge_terminations(Time now) {
   }
   StopRequests all = terminations_.requests();
   all.merge(own_stop_requests_);
-  const Asker asker = all.asker(terminations_.all_hosts(unsignalled_spares));
+  const Asker asker =
+      all.asker(terminations_.all_hosts(unsignalled_spares, is_on_the_only_host(roster_[0])));
   const auto replace_outcome = [this](const JobFailure& failure) {
     outcome_ = Outcome::of(failure);
     port_.say(outcome_.cause);

@@ -36,6 +36,8 @@ class Coordinator {
     virtual void raise_alarm(const JobFailure& failure) = 0;
     virtual void say(const std::string& line) = 0;
     virtual std::string host_of(KeeperId keeper) const = 0;  // empty if it is not known yet
+    // Whether the user has given one host two names.
+    virtual bool share_a_host(KeeperId one, KeeperId other) const { return one == other; }
     // SIGTERM has gone to every process of the front's host, and not only to the front, while ranks
     // ran.
     virtual bool is_own_host_signalled() const { return false; }
@@ -117,6 +119,7 @@ class Coordinator {
   bool has_our_absence_failed_it() const;
   void keep_time_limit(Time now);
   bool may_restart() const;
+  bool is_on_the_only_host(KeeperId keeper) const;  // that has ranks
   bool is_own_host_shutting_down() const;
   bool can_explain_failure(Time now) const;
   void judge_terminations(Time now);

@@ -43,10 +43,12 @@ bool Terminations::are_all_machines_signalled() const {
 }
 
 // Unless a scheduler has sent it, SIGTERM on a job's only host is as likely to be a shutdown.
-std::uint32_t Terminations::all_hosts(std::int32_t unsignalled_spares) const {
+std::uint32_t Terminations::all_hosts(std::int32_t unsignalled_spares,
+                                      bool do_all_share_a_host) const {
   const auto hosts = static_cast<std::uint32_t>(machines_.size()) + signalled_spares();
   if (std::ranges::all_of(machines_, &Machine::is_by_scheduler)) return hosts;
-  return std::max(hosts + unsignalled_spares, 2U);
+  return std::max<std::uint32_t>(hosts + unsignalled_spares,
+                                 do_all_share_a_host ? machines_.size() + 1 : 0);
 }
 
 }  // namespace sluice

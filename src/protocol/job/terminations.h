@@ -20,7 +20,7 @@ class Terminations {
   // Without the front's own signal and clock.
   StopRequests requests() const;
   // How many hosts must have had SIGTERM for the stop to be the user's.
-  std::uint32_t all_hosts(std::int32_t unsignalled_spares) const;
+  std::uint32_t all_hosts(std::int32_t unsignalled_spares, bool do_all_share_a_host) const;
 
   bool are_all_machines_signalled() const;
 

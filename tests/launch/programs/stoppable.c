@@ -1,6 +1,7 @@
 /* Takes steps until the file "stop" exists, and then prints "finished". Its argument says what it
- * does at SIGTERM: "saves" a checkpoint with all ranks and exits with 0, "quits" at once with 1, or
- * "dies". A later attempt finishes after one step. */
+ * does at SIGTERM: "saves" a checkpoint with all ranks and exits with 0, "quits" at once with 1,
+ * "dies", or tells all ranks, and then "aborts" with 3 on the rank in the next argument. A later
+ * attempt finishes after one step. */
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -13,7 +14,8 @@ static void save_soon(int number) { is_told = number; }
 static void quit(int number) { _exit(number == SIGTERM); }
 
 int main(int argc, char** argv) {
-  if (strcmp(argv[1], "saves") == 0) signal(SIGTERM, save_soon);
+  const int aborts = strcmp(argv[1], "aborts") == 0;
+  if (strcmp(argv[1], "saves") == 0 || aborts) signal(SIGTERM, save_soon);
   if (strcmp(argv[1], "quits") == 0) signal(SIGTERM, quit);
   MPI_Init(&argc, &argv);
   int rank = 0;
@@ -29,6 +31,7 @@ int main(int argc, char** argv) {
     flags[kMustSave] = is_told;
     MPI_Allreduce(MPI_IN_PLACE, flags, kFlags, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
   }
+  if (aborts && flags[kMustSave] && rank == atoi(argv[2])) MPI_Abort(MPI_COMM_WORLD, 3);
   puts(flags[kIsDone] ? "finished" : "saved");
   return MPI_Finalize();
 }

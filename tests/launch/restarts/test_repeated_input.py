@@ -88,13 +88,11 @@ class OnOneHost(LaunchTest):
             ("seq 9000000; echo 2", 1),
             ("seq 9000000 18000000", 0),
         ):
-            script = (
-                f"read line; if [ $SLUICE_ATTEMPT = 0 ]; then seq 9000000; echo 1; else {second}; fi"
-            )
+            first = "seq 9000000; echo 1"
+            script = f"read line; if [ $SLUICE_ATTEMPT = 0 ]; then {first}; else {second}; fi"
             run = next(self.in_each_form(script, "< in > >(wc -l > seen)"))
-            self.assertEqual(
-                (run.code, REPEATED in run.err, self.seen()), (code, code == 1, "18000002\n"), second
-            )
+            self.assertEqual((run.code, REPEATED in run.err), (code, code == 1), second)
+            self.assertEqual(self.seen(), "18000002\n")
 
     def test_a_log_that_has_our_lines_in_it_may_repeat_its_banner(self):
         script = f"read deck; echo banner; {FIRST_DIES}; echo 42"

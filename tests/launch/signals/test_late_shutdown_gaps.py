@@ -25,7 +25,7 @@ mpi.MPI_Init(None, None)
 print("ready", os.environ["PMI_RANK"], os.getpid(), os.getppid(), flush=True)
 while mpi.MPI_Barrier(WORLD) == 0:
     time.sleep(0.05)"""
-TRAPS = 'trap : TERM; echo ready $PMI_RANK $$ $PPID; until [ -e stop ]; do sleep 0.05; done'
+TRAPS = 'trap : TERM; echo ready $PMI_RANK $$ $PPID; until [ -e stop.$$ ]; do sleep 0.05; done'
 
 
 class OverSsh(ssh_hosts.SshTest):
@@ -46,16 +46,21 @@ class OverSsh(ssh_hosts.SshTest):
     def test_an_abort_that_obeys_a_shutdown_is_a_loss(self):
         self.assert_counts_as_a_shutdown(ABORTING_PROGRAM)
 
-    def test_sigterm_after_the_last_script_has_ended_fails_nothing(self):
+    def signal_after_the_scripts(self, pause_between, pause_after):
         run = self.spread("-n", 2, "sh", "-c", TRAPS)
-        ranks = [pid for pid, _ in run.wait_ready(2).values()]
-        began = time.monotonic()
-        (self.directory / "stop").touch()
-        wait_until(lambda: not any(processes.status(pid) for pid in ranks), "the ranks' end")
+        ranks = run.wait_ready(2)
+        for (pid, _), pause in zip(ranks.values(), (pause_between, pause_after), strict=True):
+            (self.directory / f"stop.{pid}").touch()
+            wait_until(lambda pid=pid: not processes.status(pid), "the rank's end")
+            time.sleep(pause)
         run.process.send_signal(signal.SIGTERM)
-        is_late = time.monotonic() - began > 1.5
         code = run.process.wait(120)
         wait_until(lambda: not self.processes(), "the job to leave")
-        if is_late:
-            self.skipTest("this host stalled before the signal")
         self.assertEqual(code, 0, f"a finished job fails: {run.err}")
+
+    def test_sigterm_after_the_last_script_has_ended_fails_nothing(self):
+        for pause in 0, 1:
+            self.signal_after_the_scripts(pause_between=0, pause_after=pause)
+
+    def test_sigterm_after_one_host_has_ceased_to_wait_for_it_fails_nothing(self):
+        self.signal_after_the_scripts(pause_between=2.5, pause_after=0)

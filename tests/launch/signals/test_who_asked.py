@@ -135,6 +135,17 @@ class OverSsh(Table, ssh_hosts.SshTest):
             self.signal_hosts([host])
         self.assertEqual(run.code, 75, run.err)
 
+    def test_the_shutdown_of_an_only_host_that_has_two_names_is_no_success(self):
+        names = network.address(0), network.address(100), network.address(101)
+        for name in names[1:]:
+            network.run(*self.network.on(0), "ip", "address", "add", f"{name}/24", "dev", "eth0")
+        for hosts, options in (names[:2], ()), (names, RESTART):
+            run = self.start("--hosts", ",".join(hosts), "-n", 2, *options, *SAVES)
+            self.await_ranks([run])
+            self.signal_hosts([0])
+            self.assertEqual((run.code, run.lines("saved")), (75, ["saved"] * 2), run.err)
+            wait_until(lambda: not self.processes(), "the job to leave")
+
     def test_a_finished_job_does_not_run_again_when_an_idle_host_shuts_down(self):
         (self.directory / "stop").touch()
         copy = "until [ -e copied ]; do sleep 0.1; done"

@@ -40,9 +40,9 @@ class Defaults(slurm.SlurmTest):
             report.unlink()
 
     def run_step(self, *arguments):
-        self.finish(self.start_command("srun", "--quiet", *arguments, subject(), "sum", stdin=endless_input(),
-                                       env={**hosted.LIBRARY, "SLUICE_REPORT": "report-%j",
-                                            "SLUICE_SECRET": SECRET}))
+        variables = {**hosted.LIBRARY, "SLUICE_REPORT": "report-%j", "SLUICE_SECRET": SECRET}
+        self.finish(self.start_command("srun", "--quiet", *arguments, subject(), "sum",
+                                       stdin=endless_input(), env=variables))
 
     def test_a_job_that_is_a_whole_step_has_its_name(self):
         for nodes in 1, 2:
