@@ -13,8 +13,15 @@ earlier calls, in `CallHistory`, covers their functions and not their roots.
 But it hung a program whose rank 0 first receives what the root sends after a short broadcast. The standard forbids that too, yet `bed7af62` runs it rightly, and such
 a program is likelier in real use than one with two roots, which no library runs rightly. We undid the change.
 
-**Still open.** A root cannot learn of another without waiting, so only a later call can tell. With the roots in the history, the next collective would fail, but a rank whose invalid root was
-refused could never be in step again. Unreceived messages could tell in `MPI_Finalize`, but bulletins leave none. A sum of the roots, compared when a communicator ends, has not been tried.
+**Why the call itself cannot fail.** Ranks 2 and 3 see just what they would see if ranks 0 and 1 had named root 2 and were slow. So they either wait for those, which is the attempt above, or succeed.
+With the roots in the history, the next collective would fail. But a rank whose invalid root was refused could then never be in step again, which the manual promises.
 
-**Test.** Those with `two_roots` in their names, in `tests/mpi/test_mistaken_calls.py`, are expected to fail.
-`test_the_root_of_a_short_broadcast_does_not_wait_for_rank_0` guards against the hang.
+**Fix.** Each rank books every collective that succeeds (`mpi/collectives/call_ledger.h`), in two sums whose shares cancel if all ranks agree. One is of which calls were made, and the other of their functions, roots and lengths.
+The agents add them up on the tree that `MPI_Finalize` already waits for, and the job fails if the first cancels and the second does not. `MPI_Comm_free` was no place for that: it does not wait, and programs rely on that.
+
+The first sum prevents false alarms. If some rank was refused or told of a mismatch, or left out a last broadcast, the second means nothing, and the job ends as before. Such a second mistake therefore hides two roots.
+Nor do roots count in a call without data.
+
+**Test.** Those with `two_roots` in their names, in `tests/mpi/test_mistaken_calls.py`. `test_the_root_of_a_short_broadcast_does_not_wait_for_rank_0` guards against the hang.
+
+**Cost.** About twenty hashes of a word for each collective, and 16 bytes in each record of a stage. No message is added. The error comes only at the job's end, and does not name the call.

@@ -106,6 +106,14 @@ JobTotals SharedRanks::totals() const {
   return totals;
 }
 
+CallBalance SharedRanks::call_balance() const {
+  CallBalance sum;
+  for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
+    sum.merge(segment_.board(index).call_balance.load().value_or(CallBalance{}));
+  }
+  return sum;
+}
+
 RankStatus SharedRanks::status_of(RankId rank, Time now) const {
   auto [at, status] = board_of(rank).status.load().value_or(shm::TimedStatus{});
   if (status.activity == Activity::kStarting) return status;

@@ -43,6 +43,7 @@ class SharedRanks final : public LocalRanks {
     return own_waits_.waited_since(then);
   }
   JobTotals totals() const override;
+  CallBalance call_balance() const override;
   RankStatus status_of(RankId rank, Time now) const override;
 
   std::optional<RankId> find_unjoined() const;

@@ -93,11 +93,12 @@ os::Thread Runtime::start_background_thread(const char* name, std::function<void
                               [counted, body = std::move(body)] { counted->run(body); });
 }
 
-bool Runtime::finalize() {
+bool Runtime::finalize(const CallBalance& calls) {
   if (Call call(*this, "MPI_Finalize"); call.ok()) {
     call.endpoint().finalize();
     std::ignore =
         call.wait([&] { return call.endpoint().may_end(); });  // pass() tells of a failure
+    parts_->attachment.board().call_balance.store(calls);
   }
   sigset_t blocked;
   pthread_sigmask(SIG_BLOCK, nullptr, &blocked);

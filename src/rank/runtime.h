@@ -16,6 +16,7 @@
 
 #include "base/function_ref.h"
 #include "os/thread.h"
+#include "protocol/common/call_balance.h"
 #include "protocol/rank/endpoint.h"
 #include "rank/tasks.h"
 
@@ -60,8 +61,8 @@ class Runtime {
   os::Thread start_background_thread(const char* name, std::function<void()> body);
 
   // Serves the other ranks until all have called it, and all the receives that can be matched are
-  // done. False if the job fails.
-  bool finalize();
+  // done. False if the job fails. It reads `calls` under the lock.
+  bool finalize(const CallBalance& calls = {});
   // Fails the job, with `what` completing "rank 5 ...", and ends this process.
   [[noreturn]] void abort(int exit_code, const std::string& what);
   // The same, but the process goes on, and its calls return the job-fatal error. The caller has the

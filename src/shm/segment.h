@@ -32,6 +32,7 @@
 #include "os/mapping.h"
 #include "os/socket_address.h"
 #include "protocol/common/bulletin_memory.h"
+#include "protocol/common/call_balance.h"
 #include "protocol/common/crypto/one_time_tags.h"
 #include "protocol/common/job_failure.h"
 #include "protocol/common/job_settings.h"
@@ -267,6 +268,7 @@ struct RankBoard {
   // The rank writes these for the report and for `sluice status`. Each has its own version number.
   Published<RankCounters> counters;
   Published<TimedStatus> status;
+  Published<CallBalance> call_balance;  // the rank writes it in MPI_Finalize, before `phase`
   // The first thread that aborts writes these two, and publishes them with `phase`.
   std::int32_t abort_code;
   Text abort_reason;

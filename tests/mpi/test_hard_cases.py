@@ -7,7 +7,6 @@ import unittest
 
 import network
 from job_test import BUILD, SANITIZED, SOURCE, JobTest
-from open_bug import open_bug
 from test_library import LIBRARY, run, sluice_run
 
 PROGRAMS = BUILD / "tests/mpi"
@@ -83,11 +82,10 @@ class OutOfStep(JobTest):
             result = job(4, nodes, "out_of_step", "other_lengths", check=False)
             self.assertIn("noticed", result.stdout)
 
-    @open_bug("equal-stamps-hide-a-mismatch", "^0 == 0")
     def test_blocks_of_other_lengths_with_the_same_stamp_are_noticed(self):
         result = job(4, 2, "out_of_step", "lengths_with_one_stamp", check=False)
         self.assertNotEqual(result.returncode, 0)
-        self.assertIn("noticed", result.stdout)
+        self.assertIn("job-fatal error: the ranks disagreed", result.stderr)
 
 
 class Faults(JobTest):

@@ -3,16 +3,18 @@
 import subprocess
 
 from job_test import JobTest, sluice_run
-from open_bug import open_bug
 
 
 class MistakenCalls(JobTest):
-    def output_of(self, program, arguments, ranks, nodes=1):
+    def result_of(self, program, arguments, ranks, nodes=1):
         command = sluice_run(f"mpi/{program}", *arguments.split(), ranks=ranks, local_nodes=nodes,
                              on_deadlock="abort")
         return subprocess.run(command, cwd=self.scratch, stdin=subprocess.DEVNULL, text=True,
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=120,
-                              check=False).stdout
+                              check=False)
+
+    def output_of(self, *job):
+        return self.result_of(*job).stdout
 
     def test_a_fetch_into_its_own_operand_is_right_or_refused(self):
         right = "0 refused, cells 101 and 7"
@@ -26,27 +28,32 @@ class MistakenCalls(JobTest):
                 output = self.output_of("two_roots", f"{call} {count} 1 1", ranks, nodes)
                 self.assertEqual(output.count("no error"), ranks, output)
                 for roots in ("0 2", "1 3") if ranks == 4 else ("0 1",):
-                    output = self.output_of("two_roots", f"{call} {count} {roots}", ranks, nodes)
-                    self.assertRegex(output, "was told|sluice: deadlock", (nodes, count, roots))
+                    job = self.result_of("two_roots", f"{call} {count} {roots}", ranks, nodes)
+                    self.assertRegex(job.stdout, "was told|sluice: deadlock", (nodes, count, roots))
+                    self.assertNotIn("no error", job.stdout)
+                    self.assertNotEqual(job.returncode, 0)
 
-    @open_bug("broadcast-from-two-roots-succeeds", "was told|sluice: deadlock")
     def test_a_broadcast_from_two_roots_fails_or_waits(self):
         self.check_two_roots("bcast", counts=(1, 100_000))
 
-    @open_bug("broadcast-from-two-roots-succeeds", "was told|sluice: deadlock")
     def test_a_nonblocking_or_persistent_broadcast_from_two_roots_fails_or_waits(self):
         self.check_two_roots("ibcast")
         self.check_two_roots("bcast_init")
 
-    @open_bug("broadcast-from-two-roots-succeeds", "was told|sluice: deadlock")
     def test_a_scatter_from_two_roots_fails_or_waits(self):
         self.check_two_roots("scatter")
         self.check_two_roots("scatterv")
 
-    @open_bug("broadcast-from-two-roots-succeeds", "was told|sluice: deadlock")
     def test_two_roots_in_an_intercommunicator_fail_or_wait(self):
         self.check_two_roots("scatter_across", ranks=6)
         self.check_two_roots("bcast_across", ranks=6)
+
+    def test_the_line_for_two_roots_names_the_cause(self):
+        self.assertIn("job-fatal error: the ranks disagreed about the root",
+                      self.output_of("two_roots", "bcast 1 0 2", 4))
+
+    def test_two_roots_without_data_do_no_harm(self):
+        self.assertEqual(self.output_of("two_roots", "bcast 0 0 2", 4), "no error\n" * 4)
 
     def test_the_root_of_a_short_broadcast_does_not_wait_for_rank_0(self):
         for nodes in 1, 2:

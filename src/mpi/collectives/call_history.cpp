@@ -8,14 +8,16 @@ namespace sluice::mpi {
 namespace {
 
 // Ranks may mix the forms of a function that differ only in their counts' width, or in hints.
-Stamp stamp_of(std::string_view function) {
+std::uint64_t hash_of(std::string_view function) {
   for (const std::string_view form : {"_c", "_with_info"}) {
     if (function.ends_with(form)) function.remove_suffix(form.size());
   }
   std::uint64_t letters = 0;
   for (const char letter : function) letters = letters * 31 + letter;
-  return collective::stamped(0, letters);
+  return letters;
 }
+
+Stamp stamp_of(std::string_view function) { return collective::stamped(0, hash_of(function)); }
 
 }  // namespace
 
@@ -23,8 +25,8 @@ void CallHistory::on_stray_call(std::string_view function) { StrayCalls::note(st
 
 void CallHistory::on_call(std::string_view function, CallKind kind) {
   // A function always passes the same text, and programs repeat their calls.
-  const Stamp called =
-      std::exchange(name_, function.data()) == function.data() ? function_ : stamp_of(function);
+  if (std::exchange(name_, function.data()) != function.data()) function_hash_ = hash_of(function);
+  const Stamp called = collective::stamped(0, function_hash_);
   // The others still wait in a refused constructor, and this rank may come round to it again.
   const bool are_both_constructors = kind_ == CallKind::kConstructor && kind == kind_;
   if (is_open_ && called != function_ && !are_both_constructors) give_up_refused_call();

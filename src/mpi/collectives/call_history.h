@@ -37,6 +37,8 @@ class CallHistory {
   bool has_open_call() const { return is_open_; }
   // Of all calls, up to the newest.
   Stamp stamp() const;
+  // Of the newest call.
+  std::uint64_t function_hash() const { return function_hash_; }
 
  private:
   void give_up_refused_call();
@@ -45,6 +47,7 @@ class CallHistory {
   bool is_open_ = false;
   CallKind kind_ = CallKind::kOperation;
   const char* name_ = nullptr;
+  std::uint64_t function_hash_ = 0;
   Stamp function_ = 0;
   // Of the same function just before it, or of any constructors before a constructor. Each may have
   // been an attempt at this call or a call of its own, so only equal counts are sure to be in step.

@@ -96,6 +96,7 @@ class PendingCollective final : public RequestTask {
     if (!operation_) {
       operation_.emplace(team_, endpoint_, collective_pool(), this);
       turn_.number = operation_->number();
+      entry_ = ledger_entry(*communicator_, turn_.number, what_->common_arguments(*communicator_));
       // It goes on only in calls, and would hold up the meetings behind it.
       if (calls_the_program()) operation_->decline_to_meet();
       communicator_->collectives.history.on_accepted();
@@ -121,7 +122,9 @@ class PendingCollective final : public RequestTask {
     }
     if (!operation_->is_ready()) return;
     modes_.advance(*operation_);
-    if (operation_->done()) pass_turn_on();
+    if (!operation_->done()) return;
+    if (operation_->is_sound()) call_ledger.merge(entry_);
+    pass_turn_on();
   }
 
   // Only a communicator's oldest few run, so that the rest hold no scratch space. That cannot
@@ -156,6 +159,7 @@ class PendingCollective final : public RequestTask {
   Endpoint& endpoint_;
   std::optional<collective::Operation> operation_;
   CollectiveState::Turn turn_{*this};
+  CallBalance entry_;
   StartersModes modes_;
   bool started_ = false;
 };
@@ -175,6 +179,7 @@ class PersistentCollective final : public RequestTask {
     is_queued_ = communicator_->is_inter() || (team.series_reserved() >= ScratchQueue::kExempt &&
                                                what_->needs_much_scratch(team.size()));
     next_ = team.reserve_series();
+    entry_ = ledger_entry(*communicator_, next_.tag, what_->common_arguments(*communicator_));
   }
 
   void prepare_next_run(Call& call) override {
@@ -220,6 +225,7 @@ class PersistentCollective final : public RequestTask {
 
   void end_run() {
     mismatch_ = operation_->mismatch();
+    if (operation_->is_sound()) call_ledger.merge(entry_);
     stage_ = Stage::kIdle;
   }
 
@@ -229,6 +235,7 @@ class PersistentCollective final : public RequestTask {
   std::unique_ptr<Collective> what_;
   StartersModes modes_;
   collective::Serial next_;
+  CallBalance entry_;  // for each run
   StrayCalls strays_;
   bool is_queued_ = false;
   Stage stage_ = Stage::kIdle;
@@ -271,6 +278,8 @@ void run_to_end(const char* name, Communicator& communicator, Collective& what) 
   }
   history.on_accepted();
   report(operation.mismatch());
+  call_ledger.merge(
+      ledger_entry(communicator, operation.number(), what.common_arguments(communicator)));
 }
 
 MPI_Request run_as_request(const char* name, Communicator& communicator,

@@ -3,6 +3,7 @@
 // it.
 #pragma once
 
+#include "mpi/collectives/call_ledger.h"
 #include "mpi/collectives/spare_memory.h"
 #include "mpi/entry.h"
 #include "mpi/gpu/handover.h"
@@ -34,6 +35,7 @@ class Collective {
   virtual ~Collective() = default;
   // A persistent collective calls this once for each time that it is started.
   virtual collective::Step algorithm(collective::Operation& op) = 0;
+  virtual CommonArguments common_arguments(const Communicator&) const { return {}; }
   virtual bool calls_the_program() const { return false; }
   // Called when a nonblocking call's request completes. It may fail(), which an algorithm may not.
   virtual void check_result() const {}

@@ -24,6 +24,9 @@ class Allgather final : public Collective {
     op.stamp_with(all_.partition(), op.size());
     return collective::allgather(op, copy_.of(own_), all_);
   }
+  CommonArguments common_arguments(const Communicator& communicator) const override {
+    return CommonArguments::of(all_.partition(), communicator.peers().size());
+  }
 
  private:
   BufferArguments arguments_;
@@ -62,6 +65,9 @@ class Alltoall final : public Collective {
     if (is_inter(op)) return collective::inter::alltoall(op, copy_.of(input_), output_);
     if (output_.is_uniform()) op.stamp_with(output_.block(0).bytes());
     return collective::alltoall(op, in_place_ ? output_ : copy_.of(input_), output_);
+  }
+  CommonArguments common_arguments(const Communicator&) const override {
+    return CommonArguments::of(output_.is_uniform() ? output_.partition().bytes(0) : 0);
   }
   bool needs_much_scratch(int ranks) const override {
     return in_place_ || (output_.is_uniform() && output_.block(0).bytes() > kLittleData / ranks);

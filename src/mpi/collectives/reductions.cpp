@@ -18,6 +18,9 @@ constexpr Operands kNoOperands{nullptr, nullptr, MPI_BYTE, MPI_BOR};
 
 class Reducing : public Collective {
  public:
+  CommonArguments common_arguments(const Communicator&) const override {
+    return CommonArguments::of(input_.bytes());
+  }
   bool calls_the_program() const override { return reduction_.user_function().has_value(); }
   bool needs_much_scratch(int /*ranks*/) const override { return input_.bytes() > kLittleData; }
 
@@ -67,6 +70,9 @@ class Reduce final : public Reducing {
     if (is_inter(op)) return collective::inter::reduce(op, input_, output_, reduction_, root_);
     return collective::reduce(op, input_, output_, reduction_, root_);
   }
+  CommonArguments common_arguments(const Communicator&) const override {
+    return CommonArguments::of((root_ == MPI_ROOT ? output_ : input_).bytes(), root_);
+  }
 
  private:
   int root_;
@@ -111,6 +117,9 @@ class ReduceScatter final : public Reducing {
       return collective::inter::reduce_scatter(op, input_, output_, shares_, reduction_);
     op.stamp_with(shares_, op.size());
     return collective::reduce_scatter(op, input_, output_, shares_, reduction_);
+  }
+  CommonArguments common_arguments(const Communicator& communicator) const override {
+    return CommonArguments::of(shares_, communicator.size());
   }
 
  private:

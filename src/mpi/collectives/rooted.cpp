@@ -24,6 +24,9 @@ class Broadcast final : public Collective {
     op.stamp_with(data_.bytes());
     return collective::broadcast(op, data_, root_);
   }
+  CommonArguments common_arguments(const Communicator&) const override {
+    return CommonArguments::of(data_.bytes(), root_);
+  }
 
  private:
   BufferArguments arguments_;
@@ -53,6 +56,11 @@ class RootedBlocks : public Collective {
     }
   }
 
+  CommonArguments common_arguments(const Communicator& communicator) const override {
+    if (!uniform_) return {root_};
+    const bool at_root = is_root(communicator, root_);
+    return CommonArguments::of(at_root ? all_.partition().bytes(0) : own_.bytes(), root_);
+  }
   // Blocks of one size may be bundled on their way.
   bool needs_much_scratch(int ranks) const override {
     return uniform_ && own_.bytes() > kLittleData / ranks;

@@ -10,6 +10,7 @@
 #include <ctime>
 #include <thread>
 
+#include "mpi/collectives/call_ledger.h"
 #include "mpi/collectives/spare_memory.h"
 #include "mpi/entry.h"
 #include "mpi/environment/bad_buffers.h"
@@ -91,7 +92,7 @@ SLUICE_MPI(Finalize)() {
       Communicator::from(comm).attributes.clear(comm);
     }
     OpenFile::stop_all_workers(name);
-    const bool has_ended_well = runtime().finalize();
+    const bool has_ended_well = runtime().finalize(call_ledger);
     OpenFile::remove_what_all_opens_made();
     if (!has_ended_well) fail_job();
     this_process.stage = Stage::kFinalized;

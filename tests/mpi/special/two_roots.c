@@ -40,9 +40,10 @@ int main(int argc, char** argv) {
     MPI_Abort(WORLD, 1);
   }
   MPI_Barrier(WORLD);
-  puts("no error");
   if (request != MPI_REQUEST_NULL) MPI_Request_free(&request);
   free(in);
   free(out);
-  return MPI_Finalize();
+  MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+  puts(MPI_Finalize() == MPI_SUCCESS ? "no error" : "was told");
+  return 0;
 }

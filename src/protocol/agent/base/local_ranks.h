@@ -9,6 +9,7 @@
 
 #include "protocol/agent/base/job_totals.h"
 #include "protocol/agent/link/link_set.h"
+#include "protocol/common/call_balance.h"
 #include "protocol/common/job_failure.h"
 #include "protocol/common/packet.h"
 #include "protocol/common/pool_pressure.h"
@@ -46,6 +47,8 @@ class LocalRanks {
   virtual Duration waited_for_processor_since(Time /*then*/) const { return {}; }
   // This machine's share, apart from the links.
   virtual JobTotals totals() const = 0;
+  // The sum over those that have called MPI_Finalize.
+  virtual CallBalance call_balance() const { return {}; }
   // Ranks that publish nothing are shown as starting.
   virtual RankStatus status_of(RankId, Time) const { return {}; }
 };

@@ -214,6 +214,7 @@ void Lifecycle::advance(bool recovery_is_idle, Time now) {
     StageSummary own = roster_.summary();
     own.stop_requests = own_stop_requests_;
     own.totals = machine_totals(ranks_, links_);
+    own.call_balance = ranks_.call_balance();
     if (const auto job = stages_.reach(own)) on_stage_passed(*job, now);
   }
 }
@@ -227,6 +228,12 @@ void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
     return fail(fmt::format("rank {} exited without calling MPI_Init",
                             world_rank_of(config_.world_ranks, job.an_absent_rank)),
                 1, now);
+  }
+  if (job.stage == Stage::kFinalize && job.call_balance.shows_disagreement()) {
+    return fail(
+        "the ranks disagreed about the root, the lengths or the function of some collective, so "
+        "the job's results may be wrong",
+        1, now);
   }
   check_ins_.stop();
   // No rank runs while any machine is still as patient as a start needs it to be. Cut off at that

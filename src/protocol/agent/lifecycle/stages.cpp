@@ -8,6 +8,7 @@ void StageSummary::merge(const StageSummary& other) {
   if (an_absent_rank < 0) an_absent_rank = other.an_absent_rank;
   stop_requests.merge(other.stop_requests);
   totals.merge(other.totals);
+  call_balance.merge(other.call_balance);
 }
 
 std::optional<StageSummary> Stages::reach(StageSummary own) {

@@ -11,6 +11,7 @@
 
 #include "protocol/agent/base/job_totals.h"
 #include "protocol/agent/base/tree.h"
+#include "protocol/common/call_balance.h"
 #include "protocol/common/stop_requests.h"
 
 namespace sluice {
@@ -31,6 +32,7 @@ struct StageSummary {
   RankId an_absent_rank = -1;  // exited without ever joining
   StopRequests stop_requests;
   JobTotals totals;
+  CallBalance call_balance;
 
   void merge(const StageSummary& other);
 };
