@@ -6,8 +6,8 @@
 
 **Cause.** On NFS each access locks its range, and the wait for a lock ended at once when the job had failed.
 
-**Fix.** That wait goes on until nobody has changed the file for 5 s, so a frozen holder still gives the error. The `_shared` calls fail as before,
-since a rank that makes only those must get its error, and the manual now says so. `nfs:` stood in for a real mount.
+**Fix.** That wait goes on until nobody has changed the file for 5 s, so a frozen holder still gives the error. The `_shared` calls
+[were mended later](shared-pointer-calls-fail-after-a-failure.md). `nfs:` stood in for a real mount.
 
 **Test.** `files.torn.survivors_take_turns_to_save_on_nfs`.
 

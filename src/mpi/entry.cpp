@@ -19,6 +19,7 @@ int code_of_current_exception(const char* name) {
   try {
     throw;
   } catch (const JobFailed&) {
+    this_process.was_told_of_failure = true;
     return kJobFailedCode;
   } catch (const Error& error) {
     return code_for(error.error_class, error.what());

@@ -34,7 +34,7 @@ foreach(case pending_collective_writes pending_collective_reads hindexed_of_one_
   set_tests_properties(files.known.${case} PROPERTIES TIMEOUT 60)
 endforeach()
 
-foreach(subject saving names pointers locks torn)
+foreach(subject saving names pointers locks torn survivors)
   sluice_test_program(file_faults_${subject} faults/${subject}.c faults/faulty_file_system.c)
   target_link_libraries(file_faults_${subject} PRIVATE Threads::Threads)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS faults/${subject}.c)
@@ -45,6 +45,11 @@ foreach(subject saving names pointers locks torn)
              COMMAND ${CMAKE_BINARY_DIR}/bin/sluice run -n 4 --local-nodes 2
                      $<TARGET_FILE:file_faults_${subject}> ${case})
     set_tests_properties(files.${subject}.${case} PROPERTIES TIMEOUT 120 PROCESSORS 2)
+    if(subject STREQUAL survivors)
+      set_tests_properties(files.${subject}.${case} PROPERTIES ENVIRONMENT SLUICE_GRACE=100
+                           PASS_REGULAR_EXPRESSION "the file is right"
+                           FAIL_REGULAR_EXPRESSION "does not hold|Sanitizer")
+    endif()
   endforeach()
 endforeach()
 set_tests_properties(files.locks.a_dead_ranks_half_write_is_not_read PROPERTIES

@@ -113,6 +113,7 @@ int nonblocking(const char* function, MPI_File handle, Party party, const Argume
     AdvanceGuard guard{name, file};
     call.attempt([&] {
       required(request, "request") = MPI_REQUEST_NULL;
+      check_job();  // before it takes a place that it would leave empty
       Access access = independent_access(name, file, given, guard);
       *request = start_file_request(name, file, party, std::move(access), guard.advance);
     });

@@ -20,9 +20,24 @@ SharedPointer::SharedPointer(DiskFile& file, const Communicator& ranks, const Hi
       ranks_(ranks.size()),
       position_less_count_(position) {}
 
+void SharedPointer::check_is_usable() const {
+  check_job_unless_told();
+  if (may_have_missed_a_move_) fail_job();
+}
+
+// If the job fails in it, other ranks may have made the move. Their places and ours could overlap.
+std::uint64_t SharedPointer::agree_on_move(FunctionRef<std::uint64_t()> last_agreement) {
+  try {
+    return last_agreement();
+  } catch (const JobFailed&) {
+    may_have_missed_a_move_ = true;
+    throw;
+  }
+}
+
 PointerMove SharedPointer::advance(const char* call, MPI_Offset etypes) {
   const std::lock_guard lock(mutex_);
-  check_job();  // the pointer depends on other ranks
+  check_is_usable();
   if (!has_count_) open_counts(call);
   PointerMove move{.etypes = etypes, .version = collective_moves_};
   with_count(call, [&](std::uint64_t count) {
@@ -87,14 +102,14 @@ void SharedPointer::fail_as_lost() const {
 
 bool SharedPointer::still_counts(const PointerMove& move) {
   const std::lock_guard lock(mutex_);
-  check_job();
+  check_is_usable();
   return move.version == collective_moves_;
 }
 
 bool SharedPointer::take_back(const char* call, const PointerMove& move) {
   const std::lock_guard lock(mutex_);
   if (move.version != collective_moves_ || !has_count_) return false;
-  check_job();
+  check_is_usable();
   bool is_last = false;
   with_count(call, [&](std::uint64_t count) {
     is_last = position_less_count_ + count == std::uint64_t(move.from) + move.etypes;
@@ -106,7 +121,7 @@ bool SharedPointer::take_back(const char* call, const PointerMove& move) {
 // Even a lock that holds on one machine only makes an NFS client fetch the count and send it off.
 void SharedPointer::with_count(const char* call, FunctionRef<void(std::uint64_t)> work) {
   const auto under_lock = [&] {
-    run_locked(call, counts_, kWholeFile, Direction::kWrite, LockNeed::kAlways, [&] {
+    run_locked(call, counts_, kWholeFile, Direction::kWrite, LockNeed::kForPointer, [&] {
       if (may_be_cached()) counts_.forget_cached_data();
       std::uint64_t count = 0;
       counts_.read(0, std::as_writable_bytes(std::span(&count, 1)));
@@ -115,7 +130,7 @@ void SharedPointer::with_count(const char* call, FunctionRef<void(std::uint64_t)
     });
   };
   if (are_locks_shared_) return under_lock();
-  run_holding_name(call, turn_path_, under_lock);
+  run_holding_name(call, turn_path_, counts_.path(), under_lock);
 }
 
 // The rank's share in the file must never be more than the count has of it, even if a write fails.
@@ -168,7 +183,8 @@ SharedPointer::OrderedMove SharedPointer::advance_in_rank_order(CollectiveFileCa
   const std::uint64_t total = call.agree({.sum = std::uint64_t(etypes)}).sum;
   const std::uint64_t before = call.sum_of_lower_ranks(etypes);
   const std::lock_guard lock(mutex_);
-  const std::uint64_t start = position_less_count_ + agree_on_count(call);
+  const std::uint64_t start =
+      position_less_count_ + agree_on_move([&] { return agree_on_count(call); });
   position_less_count_ += total;
   return {{MPI_Offset(start), MPI_Offset(total), ++collective_moves_}, MPI_Offset(start + before)};
 }
@@ -182,7 +198,7 @@ void SharedPointer::move(CollectiveFileCall& call,
   if (call.is_first_rank()) {
     call.attempt([&] { position = destination(MPI_Offset(position_less_count_ + count)); });
   }
-  position_less_count_ = call.agree({.most = position}).most - count;
+  position_less_count_ = agree_on_move([&] { return call.agree({.most = position}).most; }) - count;
   ++collective_moves_;
 }
 
@@ -194,6 +210,7 @@ void SharedPointer::remove_hidden_file() {
 }
 
 void SharedPointer::remove_what_the_open_made() {
+  if (is_running() && runtime().has_failed()) return;
   if (std::exchange(has_made_it_at_open_, false)) unlink(counts_.path().c_str());
 }
 

@@ -12,6 +12,8 @@
 // If the hidden file is altered all the same, two accesses can get the same place. The count then
 // falls short of what the ranks have added, which every collective function here and check() take
 // for an error.
+//
+// The survivors of a failed job can go on using the count, once each has had the job-fatal error.
 #pragma once
 
 #include "mpi/files/count_witness.h"
@@ -61,11 +63,13 @@ class SharedPointer {
 
   // Once no rank uses the pointer any more.
   void remove_hidden_file();
-  // At any time, since no rank would make it anew.
+  // At any time, since no rank would make it anew. It leaves the file to a failed job's survivors.
   void remove_what_the_open_made();
 
  private:
   // These need the mutex.
+  void check_is_usable() const;
+  std::uint64_t agree_on_move(FunctionRef<std::uint64_t()> last_agreement);
   void open_counts(const char* call);
   void open_what_the_open_made();
   void with_count(const char* call, FunctionRef<void(std::uint64_t)> work);
@@ -92,6 +96,7 @@ class SharedPointer {
   std::uint64_t last_count_written_ = 0;
   std::uint64_t position_less_count_;  // the pointer minus the count, modulo 2^64
   std::uint64_t collective_moves_ = 0;
+  bool may_have_missed_a_move_ = false;
 };
 
 }  // namespace sluice::mpi

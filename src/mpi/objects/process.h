@@ -16,7 +16,8 @@ struct Process {
   std::atomic<Stage> stage = Stage::kNotStarted;
   Runtime* runtime = nullptr;  // never destroyed at exit, when other threads may still be in it
   int thread_level = MPI_THREAD_SINGLE;
-  bool is_forked_child = false;  // of a rank, after MPI_Init
+  bool is_forked_child = false;                   // of a rank, after MPI_Init
+  std::atomic<bool> was_told_of_failure = false;  // some call has given the job-fatal error
 };
 inline constinit Process this_process;
 // The name of the MPI function that any thread has entered last, for a rank's dying words.
@@ -35,6 +36,11 @@ inline Runtime& runtime() { return *this_process.runtime; }
 // For calls that can finish without the endpoint, but must not succeed in a failed job.
 inline void check_job() {
   if (runtime().has_failed()) fail_job();
+}
+
+// For calls by which a survivor may save its data, but which may also be all that a rank calls.
+inline void check_job_unless_told() {
+  if (!this_process.was_told_of_failure) check_job();
 }
 
 [[noreturn]] inline void fail_forked() {

@@ -3,11 +3,9 @@
 import subprocess
 
 from harness import PROGRAMS, LaunchTest
-from open_bug import open_bug
 
 
 class SharedPointer(LaunchTest):
-    @open_bug("shared-pointer-calls-fail-after-a-failure", "^'refused")
     def test_a_survivor_saves_through_the_shared_pointer(self):
         program = self.directory / "program"
         source = PROGRAMS / "save_after_failure.c"

@@ -8,7 +8,9 @@
 
 namespace sluice::mpi {
 
-// `call` is the MPI function. A waiter throws JobFailed if the job fails.
-void run_holding_name(const char* call, const std::string& path, FunctionRef<void()> work);
+// `call` is the MPI function. A waiter throws JobFailed as for LockNeed::kForPointer on the
+// file `guarded`.
+void run_holding_name(const char* call, const std::string& path, const std::string& guarded,
+                      FunctionRef<void()> work);
 
 }  // namespace sluice::mpi

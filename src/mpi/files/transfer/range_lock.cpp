@@ -69,9 +69,6 @@ class RangeLock {
   LockNeed need_;
   bool may_hold_range_ = false;
   bool has_turn_ = false;
-  // Once the job has failed.
-  std::optional<std::filesystem::file_time_type> last_change_;
-  Time gives_up_at_{};
 };
 
 std::optional<struct flock> RangeLock::obstacle_in(FileRange range) {
@@ -116,7 +113,7 @@ bool RangeLock::try_to_lock(FileRange range) {
   }
   const auto holder = obstacle_in(range);
   if (!holder || holder->l_pid != getpid()) return false;
-  if (holder->l_type == F_RDLCK && need_ == LockNeed::kAlways) {
+  if (holder->l_type == F_RDLCK && (need_ == LockNeed::kAlways || need_ == LockNeed::kForPointer)) {
     fail(MPI_ERR_FILE_IN_USE, "{} cannot be locked for writing under the program's own read lock",
          file_.path());
   }
@@ -125,23 +122,12 @@ bool RangeLock::try_to_lock(FileRange range) {
   return try_to_lock(before) && try_to_lock(after);
 }
 
-// The survivors of a failed job may save their data, and on NFS they must take turns for that. But
-// the holder may also be the frozen rank, so they wait only while somebody is writing the file.
 void RangeLock::wait_until(const char* call, FunctionRef<bool()> is_done) {
-  constexpr Duration kLongestStandstill = milliseconds(5000);
-  while (true) {
-    try {
-      return poll_until(call, is_done);
-    } catch (const JobFailed&) {
-      if (need_ != LockNeed::kOnNfs && need_ != LockNeed::kForNotes) throw;
-      std::error_code ignored;
-      const auto change = std::filesystem::last_write_time(file_.path(), ignored);
-      if (std::exchange(last_change_, change) != change)
-        gives_up_at_ = os::now() + kLongestStandstill;
-      if (os::now() > gives_up_at_) throw;
-      std::this_thread::sleep_for(milliseconds(2));
-    }
-  }
+  const bool outlasts_failure =
+      need_ == LockNeed::kOnNfs || need_ == LockNeed::kForNotes ||
+      (need_ == LockNeed::kForPointer && this_process.was_told_of_failure);
+  if (outlasts_failure) return poll_while_written(call, file_.path(), is_done);
+  poll_until(call, is_done);
 }
 
 void RangeLock::acquire(const char* call) {
@@ -236,6 +222,24 @@ void poll_until(const char* call, FunctionRef<bool()> is_done) {
     // Sleeping for a fraction of the time already waited adds at most that fraction to the wait.
     std::this_thread::sleep_for(std::min((os::now() - began) / 8, kLongestSleep));
     const Call fails_if_the_job_has(call);
+  }
+}
+
+void poll_while_written(const char* call, const std::string& path, FunctionRef<bool()> is_done) {
+  constexpr Duration kLongestStandstill = milliseconds(5000);
+  std::optional<std::filesystem::file_time_type> last_change;
+  Time gives_up_at{};
+  while (true) {
+    try {
+      return poll_until(call, is_done);
+    } catch (const JobFailed&) {
+      std::error_code ignored;
+      const auto change = std::filesystem::last_write_time(path, ignored);
+      if (std::exchange(last_change, change) != change)
+        gives_up_at = os::now() + kLongestStandstill;
+      if (os::now() > gives_up_at) throw;
+      std::this_thread::sleep_for(milliseconds(2));
+    }
   }
 }
 

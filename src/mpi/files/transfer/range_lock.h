@@ -22,6 +22,7 @@ enum class LockNeed : std::uint8_t {
   kIfOffered,  // unless the file system has no locks at all
   kForNotes,   // likewise, but the survivors of a failed job wait for it, as they do on NFS
   kAlways,
+  kForPointer,  // likewise, but those that have been told of the job's failure wait for it
 };
 
 // `call` is the MPI function, for `sluice status`.
@@ -39,5 +40,8 @@ void remove_mark(DiskFile& file, std::uint64_t number);
 
 // Asks less and less often, and throws JobFailed if the job fails meanwhile.
 void poll_until(const char* call, FunctionRef<bool()> is_done);
+// The survivors of a failed job may save their data, and must take turns for that. But a lock's
+// holder may also be the frozen rank. So this throws JobFailed only once nobody is writing `path`.
+void poll_while_written(const char* call, const std::string& path, FunctionRef<bool()> is_done);
 
 }  // namespace sluice::mpi
