@@ -8,6 +8,6 @@ A cancel of the first then failed. `MPI_Test_cancelled` said so and the message 
 **Cause.** `Sender::reopen_handed_over` gives up once the channel's generation has changed. `SendQueue::rewind` changes that at every rejection, also for
 the messages that were accepted before it.
 
-**Still open.** No fix has been tried yet. A cancel could name its message by [a count of the channel's sends](cancel-fails-after-a-burst-without-overflow.md).
+**Fix.** A cancel names its message by [a number that no rejection changes](cancel-fails-after-a-burst-without-overflow.md).
 
-**Test.** Expected to fail: `mpi.open_bugs.OpenBugs.a_send_in_the_pool_can_be_cancelled_after_a_later_overflow`.
+**Test.** `mpi.open_bugs.OpenBugs.a_send_in_the_pool_can_be_cancelled_after_a_later_overflow`.

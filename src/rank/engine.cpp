@@ -38,7 +38,7 @@ class Latch {
 bool can_stay_in_inbox(const PacketHeader& packet) {
   constexpr std::uint64_t kMostHaloBytes = 256 * kKiB;
   return packet.kind == PacketKind::kMessage &&
-         (packet.amount <= kMaxPayload || packet.amount > kMostHaloBytes);
+         (packet.message_bytes() <= kMaxPayload || packet.message_bytes() > kMostHaloBytes);
 }
 
 }  // namespace

@@ -68,6 +68,14 @@ class LegalPrograms(JobTest):
     def test_sends_that_are_cancelled_while_they_stream_stay_whole(self):
         job(7, 7, "cancelled_pushes", "120" if SANITIZED else "600")
 
+    def test_every_kind_of_send_is_cancelled_or_freed_at_every_stage_on_one_machine(self):
+        for pool in "16K", "128K":
+            sluice_run(2, "--pool", pool, PROGRAMS / "cancels_at_each_stage")
+
+    def test_every_kind_of_send_is_cancelled_or_freed_at_every_stage_between_machines(self):
+        for pool in "16K", "128K":
+            sluice_run(2, "--pool", pool, "--local-nodes", "2", PROGRAMS / "cancels_at_each_stage")
+
 
 class OutOfStep(JobTest):
     def test_a_call_on_a_null_handle_shifts_no_later_data(self):

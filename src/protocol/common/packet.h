@@ -20,7 +20,7 @@ enum class PacketKind : std::uint8_t {
   kNewSend,      // sends were added since a kNoMatch: just one (context, tag) if kOneSend
   kChunk,  // the next piece of the oldest unfinished rendezvous; with kRendezvous, it ends here
   kAckRequest,  // copies are running short: acknowledge now
-  kCancel,      // the program has cancelled message `id`, or if that is 0, transmission `amount`
+  kCancel,      // the program has cancelled message `id`, or if that is 0, serial `amount`
   // From a channel's receiver.
   kAck,
   kReject,       // transmission `ack` and all behind it were refused; the channel is held
@@ -51,6 +51,7 @@ enum PacketFlag : std::uint8_t {
   kWithData = 1 << 5,    // query: include an eager message's data; offer, take: it was included
   kOneSend = 1 << 6,     // new-send notice: of this send only, and the next will be reported too
   kOneTag = kOneSend,    // grant: it ends before the first message with another tag
+  kHasSerial = kOneSend,  // eager message: see PacketHeader::set_serial()
   kLate = 1 << 7,  // it was fenced, and has arrived after the recovery that should have drained it
 };
 
@@ -71,6 +72,8 @@ enum class Urgency : std::uint8_t {
 // Enough for a message that is larger than any process's address space.
 inline constexpr int kAmountBits = 48;
 inline constexpr int kLowStampBits = 64 - kAmountBits;
+inline constexpr int kEagerSizeBits = 24;
+static_assert(kMaxPayload >> kEagerSizeBits == 0 && kEagerSizeBits <= kStampBits);
 
 struct PacketHeader {
   PacketKind kind = PacketKind::kAck;
@@ -93,7 +96,22 @@ struct PacketHeader {
     low_stamp = whole;
     high_stamp = whole >> kLowStampBits;
   }
-  Envelope envelope() const { return {source, context, tag, stamp(), amount}; }
+  // An eager message without a stamp bears the number by which a cancel would name it. That takes
+  // the stamp's bits, and those of `amount` that its size leaves free. So set this last.
+  void set_serial(std::uint64_t number) {
+    flags |= kHasSerial;
+    set_stamp(static_cast<Stamp>(number));
+    amount |= number >> kStampBits << kEagerSizeBits;
+  }
+  std::uint64_t serial() const {
+    return has(kHasSerial) ? std::uint64_t{amount} >> kEagerSizeBits << kStampBits | stamp() : 0;
+  }
+  std::uint64_t message_bytes() const {
+    return has(kHasSerial) ? amount % (1U << kEagerSizeBits) : std::uint64_t{amount};
+  }
+  Envelope envelope() const {
+    return {source, context, tag, has(kHasSerial) ? 0 : stamp(), message_bytes()};
+  }
 };
 static_assert(sizeof(PacketHeader) == 40);
 

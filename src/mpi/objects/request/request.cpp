@@ -25,6 +25,9 @@ class RequestPool {
   }
 
   void put_back(Request& request) {
+    // No sanitizer would notice, since the memory stays in the pool.
+    if (const auto* send = std::get_if<SendRequest>(&request.work))
+      SLUICE_CHECK(!send->is_linked());
     request.work.emplace<std::monostate>();
     request.communicator = {};
     request.datatype = {};

@@ -49,7 +49,7 @@ struct OutgoingMessage {
   Tag tag = 0;
   std::uint32_t id = 0;
   std::uint64_t bytes = 0;
-  std::uint64_t copy_number = 0;  // the same in a copy and in the request that it came from
+  std::uint64_t serial = 0;  // counts the rank's sends from 1, and names the message for good
   Transmission transmission;
   Stamp stamp = 0;
   Place place = Place::kUnsent;
@@ -70,8 +70,8 @@ struct UnexpectedMessage {
   ListHook<UnexpectedMessage> in_lane;
   Envelope envelope;
   std::uint64_t address = 0;  // of the data in its sender's memory, if it can be read there
-  std::uint64_t sequence = 0;
-  std::uint32_t id = 0;  // not 0: the data is still with its sender
+  std::uint64_t serial = 0;   // of an eager message, if it bore one
+  std::uint32_t id = 0;       // not 0: the data is still with its sender
   SlotIndex slots = kNoSlot;
 
   TagKey tag_key() const { return {envelope.context, envelope.tag}; }
@@ -134,6 +134,11 @@ struct SendRequest {
   std::uint64_t pulled_bytes = 0;
   std::uint64_t streamed_bytes = 0;
   ListHook<SendRequest> serving;  // the path's own
+
+  bool is_linked() const {
+    return message.hook.linked || waiting_for_copy.linked || in_cancel_requests.linked ||
+           serving.linked;
+  }
 };
 
 inline bool OutgoingMessage::is_read_from_program() const {

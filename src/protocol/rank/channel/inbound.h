@@ -51,10 +51,10 @@ class Acknowledgements {
   std::uint32_t generation() const { return generation_; }
   void on_rejection() { ++generation_; }
 
-  // Accepts a message, which must be the next one, and returns its number in full.
-  std::uint64_t accept(std::uint32_t sequence) {
+  // Accepts a message, which must be the next one.
+  void accept(std::uint32_t sequence) {
     require_of_peer(sequence == next_expected(), "message out of order");
-    return next_sequence_++;
+    ++next_sequence_;
   }
   // Counts an accepted message that its sender may have a copy of. Returns the slots of all that it
   // has not been told about.

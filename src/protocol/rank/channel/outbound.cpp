@@ -10,8 +10,8 @@ bool SendQueue::has_cancelling_in_flight() const {
   });
 }
 
-OutgoingMessage* SendQueue::find_copy(std::uint64_t copy_number) const {
-  const auto is_it = [&](const OutgoingMessage& each) { return each.copy_number == copy_number; };
+OutgoingMessage* SendQueue::find(std::uint64_t serial) const {
+  const auto is_it = [&](const OutgoingMessage& each) { return each.serial == serial; };
   OutgoingMessage* copy = in_flight_.find(is_it);
   return copy ? copy : unsent_.find(is_it);
 }
@@ -45,7 +45,7 @@ bool SendQueue::ask_for_ack(SendPacket send) {
   return true;
 }
 
-// Nothing is kept of a message that was handed over, so it has no id, and its number names it.
+// Nothing is kept of a message that was handed over, so it has no id, and its serial names it.
 bool CancelRequests::send_oldest(SendPacket send) {
   SendRequest& oldest = *waiting_.front();
   const bool is_handed_over = oldest.message.place == OutgoingMessage::Place::kHandedOver;
@@ -53,7 +53,7 @@ bool CancelRequests::send_oldest(SendPacket send) {
   const PacketHeader header{.kind = PacketKind::kCancel,
                             .urgency = Urgency::kUrgent,
                             .id = is_handed_over ? 0 : oldest.message.id,
-                            .amount = is_handed_over ? oldest.message.transmission.sequence : 0};
+                            .amount = is_handed_over ? oldest.message.serial : 0};
   if (!send(header)) return false;
   waiting_.pop_front();
   under_way_ = {header.id, is_handed_over ? &oldest : nullptr};

@@ -49,13 +49,9 @@ class SendQueue {
   }
   bool has_in_flight() const { return !in_flight_.empty(); }
   bool has_cancelling_in_flight() const;
-  OutgoingMessage* find_copy(std::uint64_t copy_number) const;
+  OutgoingMessage* find(std::uint64_t serial) const;
   // The `sequence` field of the next message.
   std::uint32_t next_sequence() const { return on_wire(next_sequence_); }
-  // Whether no rejection has come since, so that the transmission's number is still its own.
-  bool is_current(const Transmission& transmission) const {
-    return transmission.generation == generation_;
-  }
 
   void add(OutgoingMessage& message) {
     SLUICE_CHECK(message.place == Place::kUnsent);
@@ -86,7 +82,7 @@ class SendQueue {
     SLUICE_CHECK(!has_in_flight());
     return number_oldest();
   }
-  // A granted envelope has a number too, though no cancel request will ever name it by that.
+  // A granted envelope has a number too.
   void skip_sequence() { ++next_sequence_; }
   // An unsent message has been taken or cancelled, and leaves out of turn.
   void remove_unsent(OutgoingMessage& message) {

@@ -99,9 +99,9 @@ UnexpectedMessage* Matcher::earliest_unexpected(const Pattern& pattern) {
 }
 
 UnexpectedMessage* Matcher::find_unexpected(const Channel& from, std::uint32_t id,
-                                            std::uint64_t sequence) {
+                                            std::uint64_t serial) {
   return from.in.queues.unexpected_.find([&](const UnexpectedMessage& message) {
-    return message.id == id && (id != 0 || message.sequence == sequence);
+    return message.id == id && (id != 0 || message.serial == serial);
   });
 }
 

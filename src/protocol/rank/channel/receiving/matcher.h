@@ -53,9 +53,9 @@ class Matcher {
   // The caller has made sure of the room.
   UnexpectedMessage& store(Channel& from, const Envelope& envelope, ConstBytes data);
   UnexpectedMessage* earliest_unexpected(const Pattern& pattern);
-  // The message with this id or, if that is 0, the eager message with this number.
+  // The message with this id or, if that is 0, the eager message with this serial.
   static UnexpectedMessage* find_unexpected(const Channel& from, std::uint32_t id,
-                                            std::uint64_t sequence);
+                                            std::uint64_t serial);
   // Out of the queue, but still in its slots.
   void unlink(UnexpectedMessage& message);
   // For the one that is likely to be received next. A pool is far larger than the caches.

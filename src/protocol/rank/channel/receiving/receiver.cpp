@@ -10,7 +10,7 @@ namespace {
 constexpr std::uint64_t kSlotsPerAck = 128 * kKiB / SlotArena::kSlotBytes;
 
 std::uint64_t pool_slots(const PacketHeader& header) {
-  return SlotArena::slots_for(header.has(kRendezvous) ? 0 : header.amount);
+  return SlotArena::slots_for(header.has(kRendezvous) ? 0 : header.message_bytes());
 }
 
 // In the place of the address of a rendezvous whose data lies behind its envelope, in the pool.
@@ -112,6 +112,7 @@ bool Receiver::store_from_self(Channel& channel, const SendRequest& send) {
                       .sequence = channel.in.acks.next_expected()};
   header.amount = send.data.bytes;
   header.set_stamp(send.stamp);
+  if (send.stamp == 0) header.set_serial(send.message.serial);
   accept(channel, header, {send.data.base, send.data.bytes}, nullptr);
   return true;
 }
@@ -259,9 +260,10 @@ Pusher::Admission Receiver::on_pushed(const PushedEnvelope& pushed) {
 
 void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstBytes payload) {
   Inbound& in = channel.in;
-  require_of_peer(lane_of(header.context) == channel.lane &&
-                      (header.has(kRendezvous) ? header.id != 0 : header.amount <= kMaxPayload),
-                  "malformed message");
+  require_of_peer(
+      lane_of(header.context) == channel.lane &&
+          (header.has(kRendezvous) ? header.id != 0 : header.message_bytes() <= kMaxPayload),
+      "malformed message");
   if (header.has(kRendezvous) && in.acks.messages_before(header.sequence) < 0) {
     SLUICE_MARK("push: its announcement was not needed");
     return;
@@ -272,7 +274,7 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
   if (header.has(kGranted)) {
     in.hold.on_granted_message(pool_slots(header));
     grants_.on_granted_message(pool_slots(header));
-    demand_.on_arrival(in.hold.grant().rendezvous ? eager_slots(header.amount)
+    demand_.on_arrival(in.hold.grant().rendezvous ? eager_slots(header.message_bytes())
                                                   : pool_slots(header));
     if (header.id != 0) search_.on_left_backlog(channel, header.id);
     return accept(channel, header, payload, matcher_.earliest_receive(channel, header.envelope()));
@@ -294,7 +296,7 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
 
 [[gnu::always_inline]] inline void Receiver::accept(Channel& channel, const PacketHeader& header,
                                                     ConstBytes payload, ReceiveRequest* receive) {
-  const std::uint64_t sequence = channel.in.acks.accept(header.sequence);
+  channel.in.acks.accept(header.sequence);
   const Envelope envelope = header.envelope();
   const bool is_eager = !header.has(kRendezvous);
   const ConstBytes data = data_in(header, payload);
@@ -308,7 +310,7 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
     UnexpectedMessage& message = matcher_.store(channel, envelope, data);
     message.id = is_eager ? 0 : header.id;
     message.address = address;
-    message.sequence = sequence;
+    message.serial = header.serial();
     if (is_stand_in(message)) ++stand_ins_;
     return;
   }
@@ -364,9 +366,9 @@ bool Receiver::take_despite_cancel(Channel& channel, std::uint32_t id) {
   return true;
 }
 
-void Receiver::on_cancel_request(Channel& channel, std::uint32_t id, std::uint64_t sequence) {
+void Receiver::on_cancel_request(Channel& channel, std::uint32_t id, std::uint64_t serial) {
   require_of_peer(!channel.in.acks.owes_cancel_ack(), "cancel request out of turn");
-  UnexpectedMessage* message = Matcher::find_unexpected(channel, id, sequence);
+  UnexpectedMessage* message = Matcher::find_unexpected(channel, id, serial);
   CancelOutcome outcome =
       claims_.note_cancel(channel.peer, id) ? CancelOutcome::kClaimed : CancelOutcome::kNotInPool;
   if (message) {

@@ -82,7 +82,7 @@ class Receiver {
   void reject(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void on_backlog_size(Channel& channel, const BacklogSize& backlog);
   void on_grant_end(Channel& channel, const BacklogSize& backlog);
-  void on_cancel_request(Channel& channel, std::uint32_t id, std::uint64_t sequence);
+  void on_cancel_request(Channel& channel, std::uint32_t id, std::uint64_t serial);
   void owe_ack(Channel& channel, Urgency urgency);
   void consume(UnexpectedMessage& message, ReceiveRequest& receive);
   void release(UnexpectedMessage& message);

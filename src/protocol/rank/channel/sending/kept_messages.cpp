@@ -55,7 +55,6 @@ bool KeptMessages::spare_copy_fits(const SendRequest& send) const {
     data.read(0, {reinterpret_cast<std::byte*>(send.room_for_copy + 1), send.data.bytes});
   }
   auto* copy = new (head) OutgoingMessage(send.message);
-  copy->copy_number = send.message.copy_number = ++copies_made_;
   copy->hook = {};
   copy->request = nullptr;
   copy->copy = chain;
@@ -73,15 +72,22 @@ void KeptMessages::copy(SendRequest& send, const Buffer& data) {
   mark_done(send);
 }
 
+// A message that was pushed, or of which only the envelope fitted the pool, is kept until it has
+// been received. The latter's copy may have got its id after the request was done.
+OutgoingMessage* KeptMessages::find_accepted_copy(const SendRequest& send) const {
+  const auto is_its_copy = [&](const ById::value_type& each) {
+    return each.second.message->serial == send.message.serial;
+  };
+  const auto found = send.message.id != 0 ? by_id_.find(send.message.id)
+                                          : std::ranges::find_if(by_id_, is_its_copy);
+  if (found == by_id_.end() || !is_its_copy(*found)) return nullptr;
+  return MessageList::is_linked(*found->second.message) ? nullptr : found->second.message;
+}
+
 bool KeptMessages::take_back_copy(SendRequest& send) {
-  const std::uint64_t number = std::exchange(send.message.copy_number, 0);
-  if (number == 0) return false;
   SendQueue& queue = channels_.get(send.destination, lane_of(send.context)).out.queue;
-  OutgoingMessage* kept = queue.find_copy(number);
-  if (!kept && send.message.rendezvous) {  // a pushed message is kept until it has been received
-    kept = find(send.destination, send.message.id);
-    if (kept && (kept->copy_number != number || MessageList::is_linked(*kept))) return false;
-  }
+  OutgoingMessage* kept = queue.find(send.message.serial);
+  if (!kept) kept = find_accepted_copy(send);
   if (!kept) return false;
   SLUICE_MARK("cancel: of a send that had been copied");
   send.message.id = kept->id;

@@ -70,6 +70,7 @@ class KeptMessages {
 
   using ById = std::unordered_map<std::uint32_t, Named>;
 
+  OutgoingMessage* find_accepted_copy(const SendRequest& send) const;
   void release(OutgoingMessage& copy);
 
   Channels& channels_;
@@ -78,7 +79,6 @@ class KeptMessages {
   ById by_id_;
   ById::node_type reserved_id_;
   std::uint32_t last_id_;
-  std::uint64_t copies_made_ = 0;
   // By rank, for describe(), which may run with the heap full or on a small stack.
   mutable std::vector<bool> is_counted_;
 };

@@ -50,13 +50,10 @@ void Sender::start(SendRequest& send) {
   // The packet leaves first, so that making the copy adds nothing to its latency.
   const bool copies = !message.rendezvous && kept_.copy_fits(send);
   // But data with gaps is gathered only once, so there the packet is made from the copy.
-  const bool copies_first = copies && send.data.layout && !out.hold.is_held();
-  if (copies_first) kept_.copy(send);
-  const OutgoingMessage* const queued = out.queue.newest_unsent();
+  if (copies && send.data.layout && !out.hold.is_held()) kept_.copy(send);
   about_to_be_copied_ = copies ? &message : nullptr;
   if (!Channels::OutputQueue::is_listed(channel) && !emit(channel)) channels_.note_output(channel);
   about_to_be_copied_ = nullptr;
-  if (copies_first) message.transmission = queued->transmission;  // for a cancel
 
   if (send.done || message.rendezvous) return;
   if (copies) return kept_.copy(send);
@@ -86,7 +83,7 @@ void Sender::start(SendRequest& send) {
   return true;
 }
 
-// It needs no copy. Its number still lets a cancel find it in the pool.
+// It needs no copy. Its serial still lets a cancel find it in the pool.
 void Sender::on_stored_by_self(Channel& channel, SendRequest& send) {
   on_ack(channel, channel.out.queue.next_sequence());
   describe_message(send);
@@ -193,6 +190,8 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
       header.flags |= kTrimmed;
       return channels_.send(channel, header);
     }
+    if (header.kind == PacketKind::kMessage && message.stamp == 0)
+      header.set_serial(message.serial);
     return channels_.address_and_send(channel, header, message.bytes,
                                       [&](Bytes payload) { fill(channel, message, 0, payload); });
   }

@@ -39,15 +39,10 @@ bool Sender::is_cancelling(const Outbound& out) {
   return !out.cancels.is_idle() || out.queue.has_cancelling_in_flight();
 }
 
-// Nothing is kept of a message that was accepted eagerly, but its number names it in the pool.
+// Nothing is kept of a message that was accepted eagerly, but its serial names it in the pool.
 bool Sender::reopen_handed_over(SendRequest& send) {
   OutgoingMessage& message = send.message;
-  if (message.rendezvous || message.transmission.generation == 0) return false;
-  const Outbound& out = channels_.get(send.destination, lane_of(send.context)).out;
-  if (!out.queue.is_current(message.transmission)) {
-    SLUICE_MARK("cancel: a rejection has put the message's number in doubt");
-    return false;
-  }
+  if (message.rendezvous || message.serial == 0) return false;
   message.place = Place::kHandedOver;
   send.done = false;
   return true;

@@ -226,14 +226,18 @@ TEST_F(Receiving, CancelAckSaysWhetherTheMessageWasStillThere) {
 }
 
 TEST_F(Receiving, CancelOfAnEagerMessageNeedsAllOfItsNumber) {
-  feed(message(0, 0));
-  const auto cancels = [&](std::uint64_t sequence) {
-    EXPECT_EQ(feed({.kind = kCancel, .amount = sequence}), Kinds{kCancelAck});
+  constexpr std::uint64_t kSerial = 0xfedcba987654;
+  PacketHeader header = message(0, 0);
+  header.set_serial(kSerial);
+  feed(header);
+  EXPECT_EQ(endpoint.probe({}).value().bytes, kLarge);
+  const auto cancels = [&](std::uint64_t serial) {
+    EXPECT_EQ(feed({.kind = kCancel, .amount = serial}), Kinds{kCancelAck});
     return sent.at(0).amount == 1;
   };
-  EXPECT_FALSE(cancels(kFirst + (1ull << 32)));
-  EXPECT_TRUE(cancels(kFirst));
-  EXPECT_FALSE(cancels(kFirst));
+  for (int bit = 0; bit < kAmountBits; ++bit) EXPECT_FALSE(cancels(kSerial ^ 1ull << bit));
+  EXPECT_TRUE(cancels(kSerial));
+  EXPECT_FALSE(cancels(kSerial));
   EXPECT_FALSE(endpoint.probe({}));
 }
 

@@ -26,7 +26,7 @@ class ScriptedEndpoint : public ::testing::Test, private Port {
     header.ack = ack;
     const bool has_data = header.kind == PacketKind::kMessage ||
                           header.kind == PacketKind::kOffer || header.kind == PacketKind::kChunk;
-    std::size_t bytes = has_data && !header.has(kTrimmed) ? header.amount : 0;
+    std::size_t bytes = has_data && !header.has(kTrimmed) ? header.message_bytes() : 0;
     if (header.has(kRendezvous)) bytes = sizeof(std::uint64_t);
     if (header.kind == PacketKind::kChunk) bytes = kLarge / 2;
     endpoint.on_packet(header, std::vector<std::byte>(bytes));

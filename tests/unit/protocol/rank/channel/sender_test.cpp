@@ -226,7 +226,7 @@ TEST_F(Sending, EagerMessageIsCancelledByItsFullNumber) {
     SendRequest& request = *sends.at(which);
     endpoint.cancel(request);
     ASSERT_EQ(pump(), Kinds{kCancel});
-    EXPECT_EQ(sent[0].amount, kFirst + which);
+    EXPECT_EQ(sent[0].amount, 1 + which);
     EXPECT_FALSE(request.done);
     feed({.kind = kCancelAck, .amount = which}, kFirst + 2);
     endpoint.cancel(request);
@@ -249,8 +249,11 @@ TEST_F(Sending, NumberFromBeforeARejectionIsNotUsed) {
   feed({.kind = kTake, .flags = kWithData, .id = sent.at(0).id});
   feed(kGrantForOne);
   ASSERT_EQ(sent.at(0).sequence, kFirst);  // the other message now has the taken one's number
+  const std::uint64_t others_serial = sent[0].serial();
   endpoint.cancel(request);
-  EXPECT_EQ(pump(), Kinds{});
+  ASSERT_EQ(pump(), Kinds{kCancel});
+  EXPECT_EQ(sent[0].amount, others_serial - 1);
+  feed({.kind = kCancelAck}, kFirst + 1);
   EXPECT_TRUE(request.done && !request.cancelled);
 }
 
