@@ -7,8 +7,9 @@
 **Cause.** `TcpSender::advance` counts a loss whenever the other end closes while a pushed message is still kept. A receiver does that on purpose at the job's end,
 and when it has too many connections.
 
-**Fix.** Open, and not tried yet. The receiver could write a last frame before it closes on purpose.
+**Fix.** Whichever end closes an idle connection first writes a frame that says so, and the other end then counts nothing. No frame can be written while the job is stopped, so such a close waits for the resume.
+Nor does a rank count a loss once it is so far in `MPI_Finalize` that its peers may have left.
 
-**Test.** `launch.lost_connections` is expected to fail.
+**Test.** `launch.lost_connections`.
 
-**Cost.** None yet.
+**Cost.** One frame of 112 bytes for each such close. If the network drops just that frame, the close may still be counted.

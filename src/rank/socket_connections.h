@@ -37,6 +37,9 @@ class SocketConnections final : public RankConnections {
   std::uint64_t bytes_unacknowledged(ConnectionId id) override;
   Duration least_round_trip(ConnectionId id) override;
   void close(ConnectionId id) override;
+  bool peers_may_have_left() const override {
+    return attachment_.board().phase.load() == shm::RankPhase::kFinalizing;
+  }
   bool job_is_stopped() const override { return attachment_.agent().is_stopped(); }
   void expect(const Outlook& outlook) override;
 

@@ -65,6 +65,8 @@ class RankConnections {
   virtual void close(ConnectionId id) = 0;
 
   virtual bool job_is_stopped() const = 0;
+  // This rank has come so far in MPI_Finalize that the others may finish it.
+  virtual bool peers_may_have_left() const { return false; }
   virtual void expect(const Outlook& outlook) = 0;
 };
 

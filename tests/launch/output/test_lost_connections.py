@@ -5,11 +5,9 @@ import subprocess
 
 from harness import PROGRAMS, LaunchTest
 from job_test import BUILD
-from open_bug import open_bug
 
 
 class LostConnections(LaunchTest):
-    @open_bug("healthy-job-reports-lost-connections", "connections are said to be lost")
     def test_a_job_with_no_fault_loses_no_connection(self):
         program = self.directory / "results"
         source = PROGRAMS / "results_to_collector.c"

@@ -25,6 +25,7 @@ struct FrameHeader {
     kInvitation,  // receiver to sender: pushes are welcome, until the next trial
     kPush,        // sender to receiver: an envelope, followed by the first `bytes` and their tag
     kRefusal,     // sender to receiver: only a copy is left, so pull it in chunks
+    kFarewell,    // either way: the writer closes this idle connection on purpose
   };
   using Ids = std::array<std::uint32_t, 4>;  // filled up with zeros
   struct Push {
@@ -71,6 +72,12 @@ class FrameWriter {
   void move_payload(Bytes room);
   // How many bytes the connection took, or nothing if it is lost.
   std::optional<std::size_t> write(std::size_t most_bytes = SIZE_MAX);
+  // Before a close, so that the other end does not report a fault.
+  void bid_farewell() {
+    if (!is_idle()) return;
+    add({FrameHeader::Kind::kFarewell});
+    write();
+  }
 
  private:
   std::size_t total_bytes() const {

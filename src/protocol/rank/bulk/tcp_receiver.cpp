@@ -108,7 +108,7 @@ bool TcpReceiver::advance(Time now, RankConnections::Outlook& outlook) {
     if (now >= source.receipts.deadline()) source.receipts.clear();
     progressed |= offer_envelopes_again(source);
     const Turn turn = take_turn(source, now);
-    if (source.is_busy() && connections_.job_is_stopped()) {
+    if ((source.is_busy() || now >= deadline_of(source)) && connections_.job_is_stopped()) {
       source.last_progress = now + kAllowanceForStop;
     }
     const bool is_overdue = now >= deadline_of(source);
@@ -173,6 +173,8 @@ TcpReceiver::Turn TcpReceiver::read_frame(Source& source, Time now) {
       case FrameReader::Event::kLost:
         return Turn::kLost;
       case FrameReader::Event::kHeader:
+        source.had_farewell = source.reader.header().kind == Kind::kFarewell;
+        if (source.had_farewell) return Turn::kLost;
         on_header(source, now);
         // The sender can work on these while the payload is read and checked.
         if (write_requests(source) == Turn::kLost) return Turn::kLost;
@@ -296,13 +298,14 @@ void TcpReceiver::on_deadline(Source& source, Time now) {
     health_.on_silent_trial(source.peer, now);
   } else {
     SLUICE_MARK("bulk: an idle connection made room");
+    source.writer.bid_farewell();
   }
   disconnect(source);
 }
 
 // Chunks bring the rest of each message, from the end of its last authentic frame.
 void TcpReceiver::disconnect(Source& source) {
-  if (source.has_messages()) ++counters_.bulk_connections_lost;
+  if (source.has_messages() && !source.had_farewell) ++counters_.bulk_connections_lost;
   connections_.close(source.id);
   owner_.on_path_closed();
   abandon_push(source);

@@ -74,6 +74,7 @@ class TcpReceiver {
     bool invitation_is_due = false;
     bool has_delivered = false;
     bool last_sender_waited = false;
+    bool had_farewell = false;
     bool is_on_trial = false;  // then nothing is pulled from it
     ReceiveList unpulled;
     ReceiveList pulled;              // in the order in which their data will come

@@ -101,6 +101,18 @@ void TcpSender::give_up(Outlet& outlet) {
   while (!outlet.pulled.empty()) outlet.pulled.pop_front();
 }
 
+// The receiver cannot count a push that never reached it.
+bool TcpSender::has_lost_a_push(Outlet& outlet) {
+  forget_finished(outlet);
+  if (outlet.pushed.empty() || connections_.peers_may_have_left()) return false;
+  // A write can fail before the farewell has been read.
+  while (!outlet.has_read_all && !outlet.had_farewell &&
+         outlet.reader.next() == FrameReader::Event::kHeader) {
+    outlet.had_farewell = outlet.reader.header().kind == Kind::kFarewell;
+  }
+  return !outlet.had_farewell;
+}
+
 bool TcpSender::advance(Time now, RankConnections::Outlook& outlook) {
   bool progressed = false;
   for (Outlet& outlet : outlets_) {
@@ -115,10 +127,14 @@ bool TcpSender::advance(Time now, RankConnections::Outlook& outlook) {
   }
   for (auto outlet = outlets_.begin(); outlet != outlets_.end();) {
     announce_overdue(*outlet, now);
+    // No farewell can be written during a stop.
+    if (now >= deadline_of(*outlet) && connections_.job_is_stopped()) outlet->last_used = now;
     if (outlet->is_given_up || now >= deadline_of(*outlet)) {
-      // The receiver cannot count a push that never reached it.
-      forget_finished(*outlet);
-      if (outlet->is_given_up && !outlet->pushed.empty()) ++counters_.push_connections_lost;
+      if (!outlet->is_given_up) {
+        outlet->writer.bid_farewell();
+      } else if (has_lost_a_push(*outlet)) {
+        ++counters_.push_connections_lost;
+      }
       owner_.announce_pushes(outlet->peer);
       connections_.close(outlet->id);
       outlet = outlets_.erase(outlet);
@@ -149,6 +165,7 @@ bool TcpSender::read_requests(Outlet& outlet) {
   while (!outlet.is_given_up) {
     const FrameReader::Event event = outlet.reader.next();
     if (event == FrameReader::Event::kNone) break;
+    outlet.has_read_all = event != FrameReader::Event::kHeader;
     event == FrameReader::Event::kHeader ? on_request(outlet, outlet.reader.header())
                                          : give_up(outlet);
     has_read = true;
@@ -172,6 +189,9 @@ void TcpSender::on_request(Outlet& outlet, const FrameHeader& header) {
     case Kind::kInvitation:
       outlet.may_push = true;
       return;
+    case Kind::kFarewell:
+      outlet.had_farewell = true;
+      return give_up(outlet);
     default:
       throw ProtocolViolation("frame of an unknown kind");
   }

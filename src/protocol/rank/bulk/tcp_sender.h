@@ -64,6 +64,8 @@ class TcpSender {
     bool last_frame_was_push = false;
     bool trial_is_due = false;
     bool is_given_up = false;
+    bool has_read_all = false;
+    bool had_farewell = false;
 
     std::size_t pushed_bytes() const {
       std::size_t bytes = 0;
@@ -90,6 +92,7 @@ class TcpSender {
   ConstBytes payload_of(Outlet& outlet, const SendRequest& send, std::uint64_t offset,
                         std::uint64_t end) const;
   Time deadline_of(const Outlet& outlet) const;
+  bool has_lost_a_push(Outlet& outlet);
   static void give_up(Outlet& outlet);
 
   const BulkLimits& limits_;
