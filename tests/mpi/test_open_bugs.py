@@ -17,17 +17,14 @@ class OpenBugs(JobTest):
         self.report = self.run_job(f"mpi/{program}", case, ranks=2, **options)
         return int(re.search(r"(?m)^result (\d+)$", self.report["output"])[1])
 
-    @open_bug("cancel-fails-after-later-overflow", STAYED)
     def test_a_send_in_the_pool_can_be_cancelled_after_a_later_overflow(self):
         stayed = self.result_of("late_cancels", "send_before_an_overflow", pool=64 * KIB)
         self.assertEqual(stayed, 0, STAYED)
 
-    @open_bug("cancel-fails-after-a-burst-without-overflow", STAYED)
     def test_a_send_that_was_held_back_can_be_cancelled(self):
         stayed = self.result_of("late_cancels", "send_behind_an_overflow", pool=64 * KIB)
         self.assertEqual(stayed, 0, STAYED)
 
-    @open_bug("cancel-fails-after-a-burst-without-overflow", STAYED)
     def test_all_sends_of_a_burst_that_fits_the_pool_can_be_cancelled(self):
         stayed = self.result_of("late_cancels", "sends_in_a_row", nodes=2)
         self.assertEqual(self.report["messages_rejected"], 0)
