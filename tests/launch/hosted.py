@@ -20,8 +20,10 @@ class Hosted:
     """A test class adds launch(hosts, ...), which starts rank i on the pretend host hosts[i]."""
 
     def tearDown(self):
-        """An agent may learn of the end from its launcher's exit, and so outlive it by a moment."""
-        deadline = time.monotonic() + 5
+        """After a failure, an agent may learn of the end from its launcher's exit, and so outlive
+        it by a moment. After a success it may not."""
+        has_failed = any(run.process.poll() for run in self.runs)
+        deadline = time.monotonic() + (5 if has_failed else 0)
         while "sluice-agent" in self.processes().values() and time.monotonic() < deadline:
             time.sleep(0.05)
         super().tearDown()

@@ -24,12 +24,19 @@ def shut_down_rank_first(test, runs):
     child, parent = rank, processes.status(rank)["PPid"]
     while not processes.status(parent)["Name"].startswith("sluice"):
         child, parent = parent, processes.status(parent)["PPid"]
-    began = time.monotonic()
+    others = test.processes_on(1)  # on a busy host this takes long, so not between the signals
+    looks = [time.monotonic()]
+
+    def is_collected():
+        looks.append(time.monotonic())
+        return processes.status(child).get("PPid") != parent
+
     processes.send_signal([rank], signal.SIGTERM)
-    wait_until(lambda: processes.status(child).get("PPid") != parent, "the checkpoint")
+    wait_until(is_collected, "the checkpoint")
     time.sleep(0.3)
-    processes.send_signal(test.processes_on(1), signal.SIGTERM)
-    if time.monotonic() - began > 1.9:
+    processes.send_signal(others, signal.SIGTERM)
+    # Only the test's own lateness counts, so a slow Sluice cannot earn a skip.
+    if time.monotonic() - looks[-2] > 1.9:
         test.kill_what_is_left()
         test.skipTest("this host stalled between the signals")
     return runs[0].process.wait(120)

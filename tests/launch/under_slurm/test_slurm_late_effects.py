@@ -11,7 +11,7 @@ import slurm
 from harness import subject, wait_until
 from job_test import SLUICE
 
-WITH_A_SPARE = (SLUICE, "run", "-n", 2, "--restarts", 1, "--spares", 1, "--time-limit", 90)
+WITH_A_SPARE = (SLUICE, "run", "-n", 2, "--restarts", 1, "--spares", 1, "--time-limit", 30)
 
 
 class LateEffects(slurm.SlurmTest):
