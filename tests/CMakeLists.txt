@@ -33,3 +33,10 @@ add_subdirectory(fault)
 add_subdirectory(libfabric)
 add_subdirectory(audit)
 add_subdirectory(rdma)
+
+# Whatever the costs, ctest begins with the tests that others depend on, such as the builds with
+# MPICH. Those that must start before all have to be among them, so a short test waits for them.
+if(NOT SLUICE_SANITIZE)
+  set_property(TEST layers PROPERTY DEPENDS sim sim_windows programs.Series
+                                            libfabric.libfabric.Memory.flat_over_100000_transfers)
+endif()
