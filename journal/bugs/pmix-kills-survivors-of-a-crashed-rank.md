@@ -8,7 +8,9 @@ in 14 of 14 runs under `proctrack/cgroup` and 10 of 11 under `proctrack/pgid`. R
 **Cause.** From the code and those controls: when a node's last task ends, Slurm kills what is left there, and so the PMIx bridge. After a failure the agent finalizes that only at the end of
 `ExitGuard::see_failure_through`, once its ranks are gone. Slurm's plugin kills the step if a client leaves without finalizing.
 
-**Still open.** No fix has been tried yet. Where no task is a wrapper, the bridge could finalize at the end of the start.
+**Fix.** Under `srun` the bridge says goodbye as soon as the job has started, as the machine's other ranks do. It calls Slurm anew only to abort the job.
+Finalizing early only where no task is a wrapper was the first plan. It would have missed a wrapper that passes its rank's code on at once.
 
-**Test.** Expected to fail, in `tests/launch/under_slurm/test_slurm_last_task.py`:
-`test_the_survivors_of_a_crashed_rank_get_their_grace_under_pmix`.
+**Test.** The first two of `tests/launch/under_slurm/test_slurm_last_task.py` fail without the fix. The third shows that the abort still works.
+
+**Cost.** An abort needs a second `PMIx_Init` in the bridge. If that fails, the agent still kills the wrapper that it holds, so `srun` fails.

@@ -88,6 +88,7 @@ struct Agent::Parts {
       : loop(event_loop),
         all_have_called_init(!setup.rank_pids.empty()),
         while_starting(std::move(setup.while_starting)),
+        after_rank_gone(std::move(setup.after_rank_gone)),
         segment_fd(out_of_a_shells_way(shm::Segment::create(facts_of(setup)))),
         segment(segment_fd.get()),
         bell(out_of_a_shells_way(os::make_agent_bell())),
@@ -242,11 +243,13 @@ struct Agent::Parts {
       return machine.on_rank_exited(rank, 1, "ended during MPI_Init", now);
     }
     machine.on_rank_exited(rank, exit_code, how, now, was_killed);
+    if (after_rank_gone) after_rank_gone();
   }
 
   os::EventLoop& loop;
   const bool all_have_called_init;  // under another launcher, that is how they came to us
   std::function<void(Machine&, Time)> while_starting;
+  const std::function<void()> after_rank_gone;
   os::FileDescriptor segment_fd;
   shm::Segment segment;
   os::FileDescriptor bell;

@@ -60,7 +60,7 @@ void ExitGuard::on_success() { finalize(); }
 void ExitGuard::on_failure(int exit_code) {
   exit_code_ = shell_exit_code(exit_code);
   grace_ends_at_ = os::now() + options_.grace;
-  if (pmi::is_srun(launcher_)) hold_a_wrapper();
+  if (!held_ && pmi::is_srun(launcher_)) hold_a_wrapper();
 }
 
 // Other launchers listen for as long as we hold the ranks' output. Slurm does only while one of

@@ -21,7 +21,8 @@ constexpr Duration kDeputyTimeout = std::chrono::seconds(5);
 constexpr Duration kEchoTimeout = std::chrono::seconds(1);
 // After a failure, survivors wait no longer than this for the report, and for the line.
 constexpr Duration kWritersHeadStart = std::chrono::seconds(2);
-constexpr Duration kLongestPause = std::chrono::milliseconds(10);  // between turns of the agent
+constexpr Duration kLinesHeadStart = std::chrono::milliseconds(500);  // on the news of a lost rank
+constexpr Duration kLongestPause = std::chrono::milliseconds(10);     // between turns of the agent
 
 // The kernel still takes calls for a suspended agent, and refuses them for one that has left.
 // Returns 0 or the error.
@@ -38,7 +39,8 @@ int try_call(const os::SocketAddress& agent) try {
   return error.code().value();
 }
 
-AgentSetup for_hosting(AgentSetup setup) {
+AgentSetup for_hosting(AgentSetup setup, std::function<void()> after_rank_gone) {
+  setup.after_rank_gone = std::move(after_rank_gone);
   setup.is_supervised = setup.job.shape.nodes > 1;  // by the other machines
   if (setup.is_supervised && setup.self == 0) setup.deputy = setup.addresses[deputy_of(setup.job)];
   setup.owner_fails_ranks = true;
@@ -56,7 +58,7 @@ HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, 
       ranks_(ranks),
       exit_guard_(exit_guard),
       loop_(loop),
-      agent_(for_hosting(std::move(setup)), loop),
+      agent_(for_hosting(std::move(setup), [this] { announce_before_telling(); }), loop),
       status_service_(options, std::bind_front(&HostedSupervisor::say, this), agent_.machine(),
                       loop) {}
 
@@ -116,6 +118,19 @@ void HostedSupervisor::report_success() {
   }
   machine.release_end();
   agent_.turn(Time{});
+}
+
+// Slurm kills this agent as soon as the machine's last rank has gone. The deputy speaks for an
+// agent that vanishes, but not for one that has told it the cause.
+void HostedSupervisor::announce_before_telling() {
+  const std::optional<JobFailure>& failure = agent_.machine().failure();
+  if (failed_ || !failure || self_ != 0 || announcer_of(*failure, options_.job) != 0 ||
+      !agent_.claim_announcement()) {
+    return;
+  }
+  exit_guard_.on_failure(failure->exit_code);
+  say(os::fatal_line(failure->cause));
+  lines_to_say_.are_done_within(kLinesHeadStart);
 }
 
 void HostedSupervisor::notice_failure() {

@@ -30,6 +30,7 @@ class HostedSupervisor {
 
  private:
   void report_success();
+  void announce_before_telling();
   void notice_failure();
   std::optional<bool> is_announcer(const JobFailure& failure);
   std::optional<bool> must_stand_in(const JobFailure& failure);

@@ -55,6 +55,7 @@ class Bridge {
       } else if (command == "started") {
         guard_.emplace(std::stoi(pmi::field(*request, "rank")),
                        std::stoi(pmi::field(*request, "task")));
+        leave_slurm();
       } else {
         answer_with([&] { return serve(command, *request); });
       }
@@ -95,13 +96,19 @@ class Bridge {
     if (session().rank() != 0) await(0);
   }
 
-  // Slurm would kill the survivors on all machines at an abort, and if we left without a goodbye.
-  [[noreturn]] void stand_in_for_agent() {
+  // Slurm kills us when this machine's last task ends. Had we not said goodbye by then, it would
+  // kill the survivors on all machines too.
+  void leave_slurm() {
     try {
       session().finalize();
     } catch (const std::exception&) {  // the launcher has gone
       _exit(kExitFailure);
     }
+    session_.reset();
+  }
+
+  // An abort would kill the survivors as well.
+  [[noreturn]] void stand_in_for_agent() {
     guard_->await_end_of_rank();  // which has posted a guard of its own, unless it was killed
     if (guard_->trap_exit()) guard_->see_failure_through();
     _exit(0);
@@ -121,7 +128,7 @@ class Bridge {
     if (command == "put") {
       session().put(pmi::field(request, "key"), pmi::field(request, "value"));
     } else if (command == "finalize") {
-      session().finalize();
+      if (!guard_) session().finalize();
       is_finalized_ = true;
     } else {
       throw std::runtime_error(fmt::format("the PMIx bridge does not serve '{}'", command));
@@ -129,11 +136,16 @@ class Bridge {
     return "rc=0";
   }
 
-  [[noreturn]] void abort_job(int exit_code) const {
+  [[noreturn]] void abort_job(int exit_code) {
     std::thread([exit_code] {
       std::this_thread::sleep_for(kAbortLimit);
       _exit(exit_code);
     }).detach();
+    try {
+      if (guard_) session_.emplace();
+    } catch (const std::exception&) {  // the launcher has gone
+      _exit(exit_code);
+    }
     if (session_) session_->abort(exit_code);
     _exit(exit_code);
   }

@@ -8,7 +8,6 @@ import hosted
 import processes
 import slurm
 from harness import FATAL, subject, wait_until
-from open_bug import open_bug
 
 
 class LastTask(hosted.Hosted, slurm.SlurmTest):
@@ -16,10 +15,15 @@ class LastTask(hosted.Hosted, slurm.SlurmTest):
         self.kill_what_is_left()
         super().tearDown()
 
-    @open_bug("pmix-kills-survivors-of-a-crashed-rank", "killed before it had saved")
     def test_the_survivors_of_a_crashed_rank_get_their_grace_under_pmix(self):
+        self.crash_beside_a_slow_survivor('exec "$@"')
+
+    def test_also_if_the_crashed_rank_has_a_wrapper(self):
+        self.crash_beside_a_slow_survivor('{ "$@"; exit $?; }')
+
+    def crash_beside_a_slow_survivor(self, others):
         self.PROTOCOL = "pmix"
-        script = '[ $SLURM_PROCID = 0 ] || exec "$@"; "$@"; sleep 5; touch saved; exit 1'
+        script = f'[ $SLURM_PROCID = 0 ] || {others}; "$@"; sleep 5; touch saved; exit 1'
         run = self.launch("abc", "sh", "-c", script, "sh", subject(), "until", "never",
                           env={**hosted.LIBRARY, "SLUICE_GRACE": "25"})
         victim, _ = run.wait_ready(3)[1]
@@ -28,7 +32,14 @@ class LastTask(hosted.Hosted, slurm.SlurmTest):
         self.assertTrue((self.directory / "saved").exists(),
                         f"killed before it had saved: {run.err}")
 
-    @open_bug("crash-of-rank-0-leaves-no-line-under-srun", "there is no line")
+    def test_a_failed_job_is_aborted_under_pmix_though_the_bridge_has_said_goodbye(self):
+        """The agent kills only one wrapper, so the other ends only through Slurm."""
+        self.PROTOCOL = "pmix"
+        run = self.launch("aa", "sh", "-c", '"$@"; exec sleep 600', "sh", subject(), "until", "never",
+                          env={**hosted.LIBRARY, "SLUICE_GRACE": "1"})
+        processes.send_signal([run.wait_ready(2)[1][0]], SIGKILL)
+        self.assertNotEqual(run.code, 0)
+
     def test_the_cause_is_told_if_the_first_agent_is_killed_just_after_its_only_rank(self):
         """We kill it as proctrack/cgroup would. A blocked report holds it up until then."""
         os.mkfifo(self.directory / "report")
