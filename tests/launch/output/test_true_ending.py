@@ -14,6 +14,7 @@ import processes
 import ssh_hosts
 from harness import subject, wait_until
 from job_test import SLUICE
+from open_bug import open_bug
 
 LIGHT_WORK = ("-n", 2, "--report", "report", "--grace", 1)
 
@@ -125,3 +126,13 @@ class UnderAnotherLauncher(hydra.HydraTest):
         (self.directory / "stop").touch()
         self.assertTrue(run.code)
         self.assertNotEqual(watch.code, 0)
+
+    @open_bug("watch-fails-a-sound-hosted-job", "go by its exit code")
+    def test_a_watch_of_a_sound_job_succeeds(self):
+        run = self.launch("aa", subject(), "until", "stop", env=hosted.LIBRARY)
+        run.wait_ready(2)
+        watch = self.start_command(SLUICE, "status", "--watch")
+        wait_until(lambda: watch.out, "the watch to begin")
+        (self.directory / "stop").touch()
+        self.assert_succeeds(run)
+        self.assertEqual(watch.code, 0, watch.err)
