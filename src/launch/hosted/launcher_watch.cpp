@@ -15,11 +15,14 @@ constexpr Duration kLookInterval = std::chrono::seconds(1);
 // Whatever has killed the launcher may be on its way to us or the ranks, and is the better cause.
 constexpr Duration kWaitForOtherCause = std::chrono::seconds(5);
 
-// The agent blocks all signals, so they stay pending.
-bool has_had_user_signal() {
-  sigset_t pending;
-  sigpending(&pending);
-  return sigismember(&pending, SIGUSR1) == 1 || sigismember(&pending, SIGUSR2) == 1;
+// The agent blocks all signals, so they stay pending until they are taken.
+bool take_user_signal() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  sigaddset(&signals, SIGUSR2);
+  const timespec at_once{};
+  return sigtimedwait(&signals, nullptr, &at_once) > 0;
 }
 
 }  // namespace
@@ -34,11 +37,15 @@ Time LauncherWatch::look() {
   const Time now = os::now();
   if (now < next_look_) return next_look_;
   const bool is_gone = !os::is_still_running(launcher_, birth_);
+  if (take_user_signal()) {
+    user_signal_at_ = now;
+  } else if (!is_gone && user_signal_at_ && now - *user_signal_at_ > kWaitForOtherCause) {
+    user_signal_at_.reset();
+  }
   if (!std::exchange(was_gone_, is_gone) || !is_gone)
     return next_look_ = now + (is_gone ? kWaitForOtherCause : kLookInterval);
   // A scheduler's signal to every process kills the launcher, while the ranks write a checkpoint.
-  if (!machine_.failure() && !machine_.exit_code() && !machine_.stop_requests() &&
-      !has_had_user_signal())
+  if (!machine_.failure() && !machine_.exit_code() && !machine_.stop_requests() && !user_signal_at_)
     machine_.fail("the launcher died", kExitFailure, now);
   next_look_ = kNever;
   return now;

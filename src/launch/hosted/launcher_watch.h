@@ -19,6 +19,7 @@ class LauncherWatch {
   const std::uint64_t birth_;
   Time next_look_;
   bool was_gone_ = false;
+  std::optional<Time> user_signal_at_;  // unless the launcher has outlived that signal
 };
 
 }  // namespace sluice::launch
