@@ -1,6 +1,6 @@
 # One request for a checkpoint let a job outlive its launcher
 
-**Found by.** An independent tester of [the watch on the launcher](nothing-watches-the-launcher.md), who read it.
+**Found by.** An independent tester of [the watch on the launcher](nothing-watches-the-launcher.md).
 
 **How it showed.** The agents got SIGUSR1, and MPICH's `mpiexec` was killed 15 s later. The job ran on, and would have done so beside its rerun.
 

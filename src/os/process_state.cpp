@@ -87,7 +87,7 @@ ProcessState state_of(pid_t process) {
     if (line.starts_with("SigCgt:") || line.starts_with("SigBlk:")) {
       const std::uint64_t signals = std::strtoull(line.data() + line.find('\t'), nullptr, 16);
       state.expects_sigterm |= (signals >> (SIGTERM - 1) & 1) != 0;
-      if (line.starts_with("SigCgt:")) state.caught_signals = signals;
+      (line.starts_with("SigCgt:") ? state.caught_signals : state.blocked_signals) = signals;
     }
     if (line.starts_with("ShdPnd:"))
       state.pending_signals = std::strtoull(line.data() + line.find('\t'), nullptr, 16);
@@ -99,6 +99,12 @@ ProcessState state_of(pid_t process) {
   // It may have been collected, even since the opening. But we may just be out of descriptors, or
   // /proc may hide the process.
   return {kill(process, 0) != 0 && errno == ESRCH ? Life::kEnded : Life::kAlive};
+}
+
+bool waits_for_a_signal(pid_t process) {
+  long call = 0;
+  return std::ifstream(fmt::format("/proc/{}/syscall", process)) >> call &&
+         call == SYS_rt_sigtimedwait;
 }
 
 std::string name_of(pid_t process) {

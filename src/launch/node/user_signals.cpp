@@ -8,9 +8,10 @@
 namespace sluice::launch {
 namespace {
 
-// Many programs set their handlers just after MPI_Init.
-constexpr Duration kTimeToSetHandler = std::chrono::seconds(2);
 constexpr Duration kLookEvery = std::chrono::milliseconds(100);
+// Most programs set their handlers just after MPI_Init. Others may never do so.
+constexpr Duration kTimeToSetHandler = std::chrono::seconds(2);
+constexpr Duration kLookLaterEvery = std::chrono::seconds(1);
 
 // A bash with an EXIT trap catches every deadly signal, only to die of it after the trap.
 // SIGVTALRM, which no script asks for, gives that away.
@@ -60,7 +61,7 @@ void UserSignals::look_at_recipients() {
 std::set<int> UserSignals::undelivered() const {
   std::set<int> signals;
   for (const auto& [signal, signalled] : kept_) {
-    if (signalled.empty()) signals.insert(signal);
+    if (signalled.empty() || started_at_ != kNever) signals.insert(signal);
   }
   for (const auto& [signal, process] : stuck_) signals.insert(signal);
   return signals;
@@ -76,21 +77,38 @@ void UserSignals::advance(std::span<const Recipient> ranks) {
   const bool has_started = started_at_ != kNever;
   if (has_started) deliver_kept(ranks);
   const bool is_done = unconfirmed_.empty() && (!has_started || kept_.empty());
-  next_look_ = is_done ? kNever : os::now() + kLookEvery;
+  const bool is_late =
+      unconfirmed_.empty() && has_started && os::now() >= started_at_ + kTimeToSetHandler;
+  next_look_ = is_done ? kNever : os::now() + (is_late ? kLookLaterEvery : kLookEvery);
 }
 
 void UserSignals::deliver_kept(std::span<const Recipient> ranks) {
-  // A program that waits in sigwait() shows no handler, so in the end all get it.
-  const bool is_last_look = os::now() >= started_at_ + kTimeToSetHandler;
-  for (auto& [signal, signalled] : kept_) {
+  const std::set<Delivery> held_before = std::exchange(held_back_, {});
+  for (auto kept = kept_.begin(); kept != kept_.end();) {
+    auto& [signal, signalled] = *kept;
+    bool is_still_owed = false;
     for (const Recipient& each : ranks) {
-      if (each.program == 0 || signalled.contains(each.program)) continue;
-      if (!is_last_look && !os::state_of(each.program).catches(signal)) continue;
-      send(signal, each.program);
-      signalled.insert(each.program);
+      if (signalled.contains(each.program)) continue;
+      if (each.program != 0 && is_ready_for({signal, each.program}, held_before)) {
+        send(signal, each.program);
+        signalled.insert(each.program);
+      } else {
+        is_still_owed = true;
+      }
     }
+    kept = is_still_owed ? std::next(kept) : kept_.erase(kept);
   }
-  if (is_last_look) kept_.clear();
+}
+
+// A program that takes the signal by sigwait() or signalfd() shows no handler. But any program
+// blocks it for a moment as it starts a thread, so one look proves nothing.
+bool UserSignals::is_ready_for(const Delivery& delivery, const std::set<Delivery>& held_before) {
+  const auto [signal, program] = delivery;
+  const os::ProcessState state = os::state_of(program);
+  if (state.catches(signal)) return true;
+  if (!state.blocks(signal) && !os::waits_for_a_signal(program)) return false;
+  held_back_.insert(delivery);
+  return held_before.contains(delivery);
 }
 
 }  // namespace sluice::launch

@@ -3,7 +3,8 @@
 //
 // Which process is a rank's MPI program is known only when the job has started. An earlier signal
 // goes to the process that we started if that has asked for it. Otherwise it is kept for the
-// program. A signal counts as delivered only once each of its recipients has run.
+// program, until that would not die of it. A signal counts as delivered only once each of its
+// recipients has run.
 #pragma once
 
 #include <sys/types.h>
@@ -39,10 +40,12 @@ class UserSignals {
 
   void send(int signal, pid_t process);
   void deliver_kept(std::span<const Recipient> ranks);
+  bool is_ready_for(const Delivery& delivery, const std::set<Delivery>& held_before);
   void look_at_recipients();
 
   std::set<Delivery> unconfirmed_;
-  std::set<Delivery> stuck_;             // when the recipient was last seen alive
+  std::set<Delivery> stuck_;      // when the recipient was last seen alive
+  std::set<Delivery> held_back_;  // kept signals that were blocked or awaited at the last look
   std::map<int, std::set<pid_t>> kept_;  // for each signal, the processes that have had it
   Time started_at_ = kNever;
   Time next_look_ = kNever;

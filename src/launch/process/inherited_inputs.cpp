@@ -80,10 +80,9 @@ InheritedInputs::InheritedInputs(const std::vector<int>& descriptors) {
 void InheritedInputs::add_file(int fd, off_t start, const struct stat& status) {
   File file{fd, start, is_open_as(STDIN_FILENO, status) && moves_standard_input(fd, start),
             version_if_writable(fd)};
-  if (start < status.st_size) {
-    file.watch = add_watch(fd, IN_ACCESS);
-    file.may_have_been_read = file.watch < 0;
-  }
+  // Even an empty one, since the ranks may read back what they write.
+  file.watch = add_watch(fd, IN_ACCESS);
+  file.may_have_been_read = file.watch < 0;
   files_.push_back(file);
 }
 

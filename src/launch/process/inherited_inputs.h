@@ -40,7 +40,7 @@ class InheritedInputs {
     off_t start;
     bool is_standard_input;               // it shares an offset that is not ours to move
     std::array<std::int64_t, 3> version;  // changes if the ranks write it
-    int watch = -1;                       // for reads, if it had anything to read
+    int watch = -1;                       // for reads
     bool may_have_been_read = false;
   };
   struct Stream {

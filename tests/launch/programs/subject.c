@@ -200,6 +200,24 @@ static void checkpoint_on_signal(void) {
   printf("checkpoint %d on %d: %d\n", rank, (int)received_signal, sum);
 }
 
+/* Takes SIGUSR1 only once the file `loaded` is there: by a "handler", in "sigwait", or by a "poll".
+ */
+static void checkpoint_after_loading(const char* way) {
+  printf("loading\n");
+  fflush(stdout);
+  while (access("loaded", F_OK) != 0) usleep(10000);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  if (strcmp(way, "handler") != 0) sigprocmask(SIG_BLOCK, &signals, NULL);
+  if (strcmp(way, "sigwait") == 0) received_signal = sigwaitinfo(&signals, NULL);
+  while (strcmp(way, "poll") == 0 && received_signal != SIGUSR1) {
+    usleep(10000);
+    received_signal = sigtimedwait(&signals, NULL, &(struct timespec){0, 0});
+  }
+  checkpoint_on_signal();
+}
+
 /* Waits for a signal after MPI_Finalize, and then for the file `go`. It may print before it saves.
  */
 static int save_after_finalize(int prints) {
@@ -314,8 +332,10 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "survive") == 0) survive(argv[2]);
   if (strcmp(mode, "stubborn") == 0) be_stubborn();
   if (strcmp(mode, "checkpoint") == 0) checkpoint_on_signal();
+  if (strcmp(mode, "load-then-checkpoint") == 0) checkpoint_after_loading(argv[2]);
   if (strcmp(mode, "print-to-nobody") == 0 && is_last) print_to_nobody();
-  if (strcmp(mode, "until") == 0) {
+  if (strcmp(mode, "heed-until") == 0) signal(SIGUSR1, note_signal);
+  if (strcmp(mode, "until") == 0 || strcmp(mode, "heed-until") == 0) {
     say_ready();
     loop_until(argv[2]);
     print_sum();

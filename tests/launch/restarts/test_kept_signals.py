@@ -7,7 +7,7 @@ import time
 import network
 import processes
 import ssh_hosts
-from harness import subject, wait_until
+from harness import LaunchTest, subject, wait_until
 
 JOB = ("-n", 2, "--restarts", 1, "--spares", 1, "--grace", 0)
 CHECKPOINTS = [f"checkpoint {rank} on {signal.SIGUSR1:d}: 1" for rank in range(2)]
@@ -27,6 +27,38 @@ def checkpoints_after_restart(test, runs, ready=4):
         return lines_of(runs, "checkpoint ")
     finally:
         test.kill_what_is_left()
+
+
+class LateHandlers(LaunchTest):
+    def test_a_kept_signal_waits_until_the_program_is_ready_for_it(self):
+        script = ('[ $SLUICE_ATTEMPT = 1 ] && exec "$@"; echo waiting; '
+                  "until [ -e go ]; do sleep 0.05; done; kill -9 $$")
+        runs = [self.start("-n", 2, "--restarts", 1, "sh", "-c", script, "sh", subject(),
+                           "load-then-checkpoint", way) for way in ("handler", "sigwait", "poll")]
+        for run in runs:
+            wait_until(lambda run=run: len(run.lines("waiting")) == 2, "the first attempt")
+            run.process.send_signal(signal.SIGUSR1)
+        (self.directory / "go").touch()
+        wait_until(lambda: len(lines_of(runs, "loading")) == 6, "the second attempt")
+        time.sleep(4)
+        (self.directory / "loaded").touch()
+        for run in runs:
+            self.assertEqual((run.code, run.lines("checkpoint ")), (0, CHECKPOINTS), run.err)
+
+    def test_it_is_kept_again_if_the_attempt_is_lost_before_that(self):
+        script = 'echo waiting; until [ -e go ]; do sleep 0.05; done; exec "$@"'
+        run = self.start("-n", 2, "--restarts", 1, "--grace", 1, "sh", "-c", script, "sh",
+                         subject(), "load-then-checkpoint", "handler")
+        wait_until(lambda: len(run.lines("waiting")) == 2, "the wrappers")
+        run.process.send_signal(signal.SIGUSR1)
+        (self.directory / "go").touch()
+        wait_until(lambda: len(run.lines("loading")) == 2, "the first attempt")
+        time.sleep(4)
+        processes.send_signal([pid for pid, name in self.processes().items() if name == "subject"],
+                              signal.SIGKILL)
+        wait_until(lambda: len(run.lines("loading")) == 4, "the second attempt")
+        (self.directory / "loaded").touch()
+        self.assertEqual(checkpoints_after_restart(self, [run], ready=2), CHECKPOINTS)
 
 
 class OverSsh(ssh_hosts.SshTest):
@@ -98,9 +130,8 @@ class UnderJoin(ssh_hosts.HostsTest):
 
     def test_a_spare_forgets_a_signal_that_an_earlier_attempt_has_had(self):
         self.plug(1, "out")
-        # In the second attempt the signal would be deadly.
-        runs = self.start_hosts("sh", "-c", '[ $SLUICE_ATTEMPT = 0 ] && trap "" USR1; '
-                                'exec "$0" until stop', subject())
+        runs = self.start_hosts("sh", "-c", '[ $SLUICE_ATTEMPT = 0 ] && exec "$0" heed-until stop; '
+                                'exec env --block-signal=USR1 "$0" until stop', subject())
         wait_until(lambda: list(self.processes().values()).count("sluice-output") == 3, "the hosts")
         for run in runs:
             run.process.send_signal(signal.SIGUSR1)
@@ -112,5 +143,7 @@ class UnderJoin(ssh_hosts.HostsTest):
         self.power_off(1)
         processes.wait_until(lambda: runs[2].lines("ready "), 150, "the restart")
         time.sleep(4)
+        self.assertEqual([int(processes.status(pid)["ShdPnd"], 16)
+                          for pid, name in self.processes().items() if name == "subject"], [0, 0])
         (self.directory / "stop").touch()
         self.assert_late_sums([runs[0], runs[2]], 2)

@@ -35,8 +35,8 @@ class LastTask(hosted.Hosted, slurm.SlurmTest):
     def test_a_failed_job_is_aborted_under_pmix_though_the_bridge_has_said_goodbye(self):
         """The agent kills only one wrapper, so the other ends only through Slurm."""
         self.PROTOCOL = "pmix"
-        run = self.launch("aa", "sh", "-c", '"$@"; exec sleep 600', "sh", subject(), "until", "never",
-                          env={**hosted.LIBRARY, "SLUICE_GRACE": "1"})
+        run = self.launch("aa", "sh", "-c", '"$@"; exec sleep 600', "sh", subject(), "until",
+                          "never", env={**hosted.LIBRARY, "SLUICE_GRACE": "1"})
         processes.send_signal([run.wait_ready(2)[1][0]], SIGKILL)
         self.assertNotEqual(run.code, 0)
 
