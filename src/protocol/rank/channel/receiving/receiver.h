@@ -49,6 +49,7 @@ class Receiver {
   void on_recovered() { episode_.on_recovered(); }
   void on_collective();
   // No more receives will be started.
+  bool is_contested(const Pattern& pattern) { return matcher_.sightings().is_contested(pattern); }
   void on_finalizing() { is_finalizing_ = true; }
 
   // Decides what to grant and query, now that receives have freed slots and replies have come.

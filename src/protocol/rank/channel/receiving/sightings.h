@@ -43,6 +43,12 @@ class Sightings {
     return found == sightings_.end() ? std::nullopt : std::optional(*found);
   }
 
+  // Whether find() has no answer only because posted receives have yet to get their messages.
+  bool is_contested(const Pattern& pattern) const {
+    const auto answers = [&](const Sighting& each) { return each.answers(pattern); };
+    return std::ranges::any_of(sightings_, answers) && !find(pattern);
+  }
+
   // For a receive that is not aimed at one.
   void on_posted(const Pattern& pattern) {
     for (Sighting& each : sightings_) each.rivals += pattern.fits(each.envelope);
