@@ -144,6 +144,12 @@ void SecureConnection::limit_delivery_to(Duration limit) {
   setsockopt(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds, sizeof milliseconds);
 }
 
+void SecureConnection::discard_undelivered() {
+  if (is_delivered()) return;
+  const linger none{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &none, sizeof none);
+}
+
 void SecureConnection::on_events() {
   receive();
   flush();

@@ -63,6 +63,8 @@ class SecureConnection {
   // TCP drops the connection once it has repeated something in vain for this long, even after a
   // hang-up.
   void limit_delivery_to(Duration limit);
+  // What has not been delivered when this is destroyed never will be.
+  void discard_undelivered();
 
  private:
   void on_events();

@@ -180,6 +180,8 @@ os::SocketAddress PeerNetwork::find_first_keeper() {
 }
 
 void PeerNetwork::call_next() try {
+  // Or else TCP would deliver it after a cut, when it would pass for news of the present.
+  if (call_) call_->discard_undelivered();
   call_.reset();
   call_next_at_ = os::now() + kPauseAfterError;
   called_ =

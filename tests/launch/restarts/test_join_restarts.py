@@ -57,6 +57,9 @@ class Losses(ssh_hosts.HostsTest):
         runs = self.migrate()
         self.plug(0, "out")
         self.assert_same_image(runs[1:], [0])
+        for host in range(1, self.HOSTS):
+            calls = network.run(*self.network.on(host), "ss", "-Htn", "dport", ":7000")
+            self.assertEqual(calls, "", "old news would reach machine 0, and make it wait anew")
         self.plug(0, "in")
         self.assertEqual(runs[0].code, 75)
         self.assert_same_image(runs[1:], [0])
