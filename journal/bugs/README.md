@@ -16,16 +16,11 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under `mpiexec` or `--no-mpi`, a very short program of another MPI behind `env -i` can run as separate jobs and exit with 0](short-foreign-program-runs-alone.md) | K10, K11 | open |
 | [Under other launchers, or on the system's MPICH, a dead filter kills its program](dead-filter-kills-program-elsewhere.md) | K26 | open |
 | [A program can replace a descriptor of ours between our check and our use](descriptor-replaced-between-check-and-use.md) | K20 | open |
-| [Ranks that disagreed about a collective had equal stamps](equal-stamps-hide-a-mismatch.md) | K7 | open |
-| [A broadcast from two roots succeeds with different values](broadcast-from-two-roots-succeeds.md) |  | open |
 | [On some file systems, half an atomic write can be read after a rename](moved-file-loses-its-torn-note.md) |  | open |
 | [A Fortran request on the compiler's copy of points%x loses its data with no error, if its procedure could have waited for it](fortran-stack-copy-beside-a-wait.md) | K2 | open |
-| [After a job has failed, a survivor cannot save its data through the shared file pointer](shared-pointer-calls-fail-after-a-failure.md) |  | open |
-| [Jobs that run within one Slurm step share a report's name](launches-in-one-step-share-a-report.md) |  | open |
 | [Under another launcher, ranks that all leave by `_exit(0)` hide a failure](all-ranks-vanish-with-0.md) | K8 | open |
 | [The job exits with 0 although a filter has failed, if the wrapper collects it with a bare `wait`](collected-filter-fails-unnoticed.md) | K9 | open |
 | [Under another launcher, a failure before `MPI_Init` left the last job's report](hosted-early-crash-keeps-old-report.md) | K13 | open |
-| [A shutdown that reaches a Python script first passes for success](shutdown-of-a-python-script-exits-0.md) |  | open |
 | [Short faults that leave two machines no contact end a healthy job](chain-of-short-faults-kills.md) | K48 | open |
 | [Two machines that pause in turn end a healthy job once their connection is reset](pauses-in-turn-kill-the-job.md) | K48 | open |
 | [Short faults that pass pings but no data add up, even on two machines](faults-of-tcp-add-up.md) | K48 | open |
@@ -48,6 +43,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Two short refusals add up in a start, or with no silence limit](refusals-add-up-in-a-start.md) |  | open |
 | [On an overlay, a file that was deleted and restored was still refused as torn](restored-file-inherits-a-torn-note.md) |  | open |
 | [mpifort refuses points%x for a procedure that leaves a request on it only under a condition](fortran-untaken-request-is-refused.md) |  | open |
+| [A look at a log that is open for reading and writing prevents a restart](look-at-an-inherited-log-forbids-the-restart.md) |  | open |
 | [Restarts at a job's edges](restarts-at-the-edges.md) | K30 | open |
 | [Under another launcher, a stopped agent is left behind if its ranks are killed first](stopped-agent-outlives-its-ranks.md) | K32 | open |
 | [Where Slurm allows no further step, rank 0's input still waits for the reader of the output](lent-input-waits-without-a-step.md) | K44 | open |
@@ -69,7 +65,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A short pause of an agent hides a long stop of its rank](agents-pause-hides-a-long-stop.md) | K66 | open |
 | [A long cut of a fast path is survived while another path is congested](congestion-elsewhere-forgives-a-cut.md) | K66 | open |
 | [A long one-way cut is survived if the victim's pings stop coming](sparse-pings-excuse-a-one-way-cut.md) | K66 | open |
-| [Under `srun --mpi=pmix`, a rank's crash has the survivors killed as they save](pmix-kills-survivors-of-a-crashed-rank.md) |  | open |
+| [A job runs on after both processes of `srun` have been killed](killed-srun-leaves-the-job-running.md) |  | open |
 | [Some recoveries take over 100 ms](recovery-over-100-ms.md) | K88, K89 | open |
 | [A recovery waits for paused machines that it does not need](recovery-waits-for-paused-machines.md) | K90 | open |
 | [A recovery resumes before the network is drained](recovery-resumes-undrained.md) | K91 | open |
@@ -78,12 +74,9 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A parent that is cut off with the collector gets a sound machine blamed](cut-parent-blames-a-sound-child.md) | K75 | open |
 | [Under another launcher, a pause of the first agent puts the blame for a lost agent on a sound rank](paused-first-agent-blames-a-sound-rank.md) | K75 | open |
 | [On a slow network, one recovery can name twice the 2%](two-fences-on-a-slow-network.md) | K92 | open |
-| [A job with no fault reports lost connections](healthy-job-reports-lost-connections.md) |  | open |
-| [Under `srun`, a crash of the first node's only rank leaves no line and no report](crash-of-rank-0-leaves-no-line-under-srun.md) |  | open |
+| [Under another launcher, `sluice status --watch` exits with 1 after a sound job](watch-fails-a-sound-hosted-job.md) |  | open |
 | [A program that Sluice's `mpicc` has built can run on MPICH](mpicc-program-runs-on-mpich.md) |  | open |
 | [Some memory does not follow from the job's size](memory-outside-the-sum.md) | K94 | open |
-| [A send in the pool cannot be cancelled after a later overflow](cancel-fails-after-later-overflow.md) |  | open |
-| [A send that was copied before it left cannot be cancelled](cancel-fails-after-a-burst-without-overflow.md) | K99 | open |
 | [`MPI_Init` started the program's OpenSSL before the program had set it up](programs-openssl-started-too-early.md) | K96 | open |
 | [No restart follows a shutdown that a rank answers first with MPI_Abort](abort-in-a-shutdown-is-not-restarted.md) |  | fixed |
 | [Output is lost once the front has gone, or has been away for 10 minutes](absent-front-loses-output.md) | K24 | fixed |
@@ -96,8 +89,11 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A datatype's attribute callback runs on the progress thread](attribute-callback-on-progress-thread.md) |  | fixed |
 | [A nonblocking collective stalls for up to 32 ms while a rank computes](background-collective-stalls-32-ms.md) |  | fixed |
 | [A rank that could not see the file read half an atomic write](blind-reader-gets-a-torn-write.md) |  | fixed |
+| [A broadcast from two roots succeeds with different values](broadcast-from-two-roots-succeeds.md) |  | fixed |
 | [Rank 0's lines were cut in two if it printed through a buffer](buffered-lines-of-rank-0-are-split.md) |  | fixed |
 | [After a call on a null communicator, collectives got the data of the one before](call-on-null-communicator-shifts-the-data.md) | K6 | fixed |
+| [A send that was copied before it left cannot be cancelled](cancel-fails-after-a-burst-without-overflow.md) | K99 | fixed |
+| [A send in the pool cannot be cancelled after a later overflow](cancel-fails-after-later-overflow.md) |  | fixed |
 | [A cancelled buffered send was freed while its data was being sent](cancelled-ibsend-freed-while-streaming.md) |  | fixed |
 | [A cancelled step hung a job without a silence limit](cancelled-step-hangs-without-a-limit.md) |  | fixed |
 | [`MPI_Cart_sub` gave `MPI_COMM_NULL` if it kept no dimension](cart-sub-of-no-dimensions-gives-null.md) |  | fixed |
@@ -109,6 +105,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [With gfortran 12 or 13, g%z%im sent other numbers through a procedure of the program](complex-part-through-a-wrapper.md) |  | fixed |
 | [A complex product that overflowed became NaN](complex-product-loses-infinity.md) |  | fixed |
 | [A torn file in an overlay's lower layer was read without an error](copy-up-drops-a-torn-note.md) |  | fixed |
+| [Under `srun`, a crash of the first node's only rank left no line](crash-of-rank-0-leaves-no-line-under-srun.md) |  | fixed |
 | [A start on a crowded host failed, because an agent took its own slowness for a stop](crowded-start-is-taken-for-a-stop.md) |  | fixed |
 | [A window showed bytes that had not been authenticated](damaged-bytes-show-in-a-window.md) | K82 | fixed |
 | [Under Slurm, a dead spare failed the start](dead-spare-fails-the-start.md) |  | fixed |
@@ -118,7 +115,9 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [`MPI_Win_detach` returned while a get was still reading the memory](detach-leaves-the-server-in-the-memory.md) |  | fixed |
 | [A program that opens a bare `libmpi.so` gets the MPICH of its `RPATH`](dlopen-of-bare-libmpi-escapes-the-redirect.md) |  | fixed |
 | [Half an atomic write is still read by a job that had the file open, or after a rename](earlier-opening-reads-a-torn-write.md) |  | fixed |
+| [One request for a checkpoint let a job outlive its launcher](early-request-turns-off-the-launcher-watch.md) |  | fixed |
 | [A spare that was started early shortened the time limit, and the job exited with 0](early-spare-shortens-the-time-limit.md) |  | fixed |
+| [Ranks that disagreed about a collective had equal stamps](equal-stamps-hide-a-mismatch.md) | K7 | fixed |
 | [A call of check(ierror) after MPI_Irecv hid a request on the compiler's copy of points%x](error-check-hides-a-request-on-a-copy.md) |  | fixed |
 | [A start failed after 29 s if all its slow paths were that slow](evenly-cold-network-fails-a-start.md) |  | fixed |
 | [`-x DISPLAY` was accepted and had no effect](exported-display-dropped.md) |  | fixed |
@@ -156,6 +155,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A datatype over a managed array and a host array ended the job](gpu-managed-beside-host-ends-job.md) |  | fixed |
 | [A send after a plain `cudaMemcpy` could carry the buffer's old data](gpu-send-overtakes-plain-copy.md) |  | fixed |
 | [Ranks on other hosts got a `TMPDIR` that only the first host has](grid-engine-tmpdir-missing.md) |  | fixed |
+| [A job with no fault reports lost connections](healthy-job-reports-lost-connections.md) |  | fixed |
 | [In a heterogeneous Slurm allocation all ranks ran on its first part](heterogeneous-allocation-uses-one-part.md) |  | fixed |
 | [`-host localhost` before each of several programs was refused](host-for-each-program-is-now-refused.md) |  | fixed |
 | [Under another launcher, a watch gives 0 although a rank fails after `MPI_Finalize`](hosted-watch-ends-at-finalize.md) |  | fixed |
@@ -168,10 +168,12 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [With `--join`, a shutdown that reached the sweeper last was not outlived](join-shutdown-races-the-sweeper.md) |  | fixed |
 | [Two short faults of a machine add up if its parent is cut off between them](judges-cut-joins-two-short-faults.md) | K48 | fixed |
 | [After a lost front, a keeper leaves before the ranks' last output is saved](keeper-leaves-before-output-is-saved.md) |  | fixed |
+| [A kept SIGUSR1 killed the next attempt if its handler came late](kept-sigusr1-kills-the-restart.md) |  | fixed |
 | [A job whose front was killed ran on beside its rerun](killed-fronts-job-runs-on-beside-the-next.md) |  | fixed |
 | [With `--label`, the rest of a broken line had no label](label-lost-after-a-broken-line.md) |  | fixed |
 | [`-host localhost` before a later program moves the whole job off the scheduler's hosts](later-localhost-takes-the-whole-job.md) |  | fixed |
 | [The later of two equal receives got a message, and the earlier was then cancelled](later-receive-passes-an-aimed-one.md) |  | fixed |
+| [Jobs that run within one Slurm step share a report's name](launches-in-one-step-share-a-report.md) |  | fixed |
 | [The links take the port of `--metrics`, and the job fails](links-take-the-metrics-port.md) |  | fixed |
 | [`MPI_Win_flush_local` did not order accesses to mapped memory](local-flush-has-no-fence.md) |  | fixed |
 | [With --restarts, a long checkpoint was killed within its grace](long-checkpoint-is-killed-with-restarts.md) | K27 | fixed |
@@ -193,6 +195,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [The root of nonblocking collectives runs 2,032 operations ahead](nonblocking-root-runs-2032-ahead.md) |  | fixed |
 | [A job runs on after another launcher has died](nothing-watches-the-launcher.md) | K76 | fixed |
 | [Under mpif.h with -Ofast, a nonblocking call on a row lost its data](ofast-halo-request-loses-its-data.md) |  | fixed |
+| [After a cut, old news kept a machine of a finished `--join` job waiting](old-news-keeps-a-cut-off-keeper-waiting.md) |  | fixed |
 | [A rank of an old attempt passed a barrier](old-rank-passes-a-collective.md) |  | fixed |
 | [A front asked for a rerun while its job went on](one-host-job-runs-on-after-exit-75.md) | K58 | fixed |
 | [A Slurm job of one node listens on every interface](one-node-batch-job-listens-to-all.md) |  | fixed |
@@ -209,6 +212,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [`sluice status` calls a reader that waits for a lock running](pausing-reader-is-not-shown-waiting.md) | K43 | fixed |
 | [Under `srun --mpi=pmix`, a lost agent has the survivors killed in their grace](pmix-bridge-kills-survivors-in-their-grace.md) |  | fixed |
 | [Under `srun --mpi=pmix`, a raised `SLUICE_JOIN_TIMEOUT` has no effect](pmix-ignores-a-raised-join-timeout.md) |  | fixed |
+| [Under `srun --mpi=pmix`, a rank's crash has the survivors killed as they save](pmix-kills-survivors-of-a-crashed-rank.md) |  | fixed |
 | [Under mpif.h, mesh%p that another procedure had pointed to a component sent other elements](pointer-component-through-a-procedure.md) | K1 | fixed |
 | [Under mpif.h, a dummy pointer that was given points%y sent other elements](pointer-dummy-given-a-component-sends-other-elements.md) |  | fixed |
 | [Under mpif.h, a pointer to a component of an allocatable array sent other elements](pointer-into-allocatable-points-sends-other-elements.md) |  | fixed |
@@ -253,12 +257,14 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [On NFS, only one survivor of a failed job could save its data](save-after-failure-refused-on-nfs.md) |  | fixed |
 | [A second `-H` or `-hostfile` silently replaced the first](second-host-flag-drops-the-first.md) |  | fixed |
 | [Under mpif.h, a name of SELECT RANK or SELECT TYPE for a strided array sent other elements](select-rank-or-type-name-ignores-strides.md) |  | fixed |
+| [After a job has failed, a survivor cannot save its data through the shared file pointer](shared-pointer-calls-fail-after-a-failure.md) |  | fixed |
 | [A pipe that only the user's shell reads prevents a restart over ssh](shells-pipe-prevents-a-restart-over-ssh.md) |  | fixed |
 | [Under Slurm, a short cut fails the start](short-cut-fails-a-start-under-slurm.md) |  | fixed |
 | [A short cut of the network split a line of machine 0](short-cut-splits-an-output-line.md) |  | fixed |
 | [Short cuts of its two ends added up on an idle link](short-cuts-add-up-on-an-idle-link.md) |  | fixed |
 | [A short fault failed a start over ssh](short-fault-fails-a-start-over-ssh.md) |  | fixed |
 | [A host's shutdown passed for success once no restart was left](shutdown-in-last-attempt-exits-0.md) |  | fixed |
+| [A shutdown that reaches a Python script first passes for success](shutdown-of-a-python-script-exits-0.md) |  | fixed |
 | [The shutdown of the front's host ended a half-done job with 0](shutdown-of-the-fronts-host-exits-0.md) |  | fixed |
 | [A shutdown that reaches the ranks first passes for success](shutdown-that-reaches-ranks-first-exits-0.md) |  | fixed |
 | [Under `srun`, one node's shutdown passes for the job's success](shutdown-under-srun-passes-for-success.md) |  | fixed |
@@ -279,6 +285,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A spare gave its ranks an old SIGUSR1](spare-gets-a-stale-sigusr1.md) |  | fixed |
 | [With `--join`, a restarted rank 0 could get another input](spares-input-is-compared-by-size.md) |  | fixed |
 | [With spares, a restart blames a sound machine for a cut of machine 0](spares-make-restarts-blame-sound-machine.md) |  | fixed |
+| [A restart counted the records in an inherited scratch file twice](spool-on-an-inherited-file-is-summed-twice.md) |  | fixed |
 | [The user's filters for `squeue` hide a lost node](squeue-variables-hang-a-start.md) |  | fixed |
 | [`SLUICE_SSH="ssh -tt"` printed the job's secret](ssh-terminal-shows-the-secret.md) |  | fixed |
 | [A machine that was left over replaced a later run's report](stale-machine-overwrites-the-report.md) |  | fixed |
