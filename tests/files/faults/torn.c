@@ -197,6 +197,37 @@ static void a_renamed_file_does_not_inherit_its_successors_note(void) {
   SUCCEEDS(MPI_File_close(&file));
 }
 
+static void keep_attributes_too(int descriptor) {
+  keep_hidden_files(descriptor);
+  CHECK(system("cp -a data backup") == 0);
+}
+
+static void on_fuse_a_note_follows_its_file_but_not_a_copy(void) {
+  if (setxattr(".", "user.trial", "", 0, 0) != 0) return;
+  faults.kind = FUSE;
+  if (rank == 0) make_file("data", "................");
+  open_atomic("data");
+  faults.before_write = keep_attributes_too;
+  if (rank == 0) SUCCEEDS(write_at(2, "bbbbbb"));
+  faults.before_write = NULL;
+  SUCCEEDS(MPI_File_close(&file));
+  if (rank == 0) {
+    char names[1024] = "";
+    CHECK(listxattr("data", names, sizeof names) >= 0 && !memmem(names, sizeof names, "sluice", 6));
+    CHECK(system("cp -a kept/. . && cp --attributes-only --preserve=xattr backup data && "
+                 "mkdir attic && mv data attic/old") == 0);
+  }
+  open_file("backup");
+  CHECK(!is_torn(2, 6));
+  SUCCEEDS(write_at(2, "cccccc"));
+  SUCCEEDS(MPI_File_close(&file));
+  open_file("attic/old");
+  CHECK(is_torn(2, 6));
+  SUCCEEDS(write_at(2, "cccccc"));
+  CHECK(!is_torn(2, 6));
+  SUCCEEDS(MPI_File_close(&file));
+}
+
 /* The new file is given the old one's inode number. */
 static void a_file_does_not_inherit_a_note_with_its_inode(void) {
   struct stat old = {0}, young = {0};
@@ -344,6 +375,7 @@ int main(int count, char** arguments) {
   /* Not a test of its own: */ CASE(restored_on_an_overlay);
   CASE(a_file_that_an_overlay_has_copied_up_is_still_torn);
   CASE(a_renamed_file_does_not_inherit_its_successors_note);
+  CASE(on_fuse_a_note_follows_its_file_but_not_a_copy);
   CASE(a_file_does_not_inherit_a_note_with_its_inode);
   CASE(on_zfs_a_note_is_about_the_file_and_not_its_name);
   CASE(a_write_to_a_copy_does_not_mend_its_original);

@@ -215,6 +215,7 @@ void DiskFile::open(int extra_flags) {
   if (is_regular_ && is_on_nfs_ && identity_.inode == 0 && !identity_.is_on_own_disk) {
     identity_.doubtful_inode = status.st_ino;
   }
+  shown_inode_ = status.st_ino;
   local_identity_ = identity_;
   if (identity_.is_on_own_disk && identity_.inode == 0) {
     local_identity_.inode = status.st_ino;

@@ -55,6 +55,7 @@ class DiskFile {
   void refresh_name() const;
   void open(int extra_flags = 0);
   bool was_opened() const { return descriptor_.load() >= 0; }
+  bool is_usable() const { return was_opened() && refusal_class_ == MPI_SUCCESS; }
   // Drops all of its locks. Every later use fails for this reason.
   void give_up(const Error& reason);
   void close();
@@ -67,6 +68,8 @@ class DiskFile {
   const FileIdentity& identity() const { return identity_; }
   // The same, with what this machine alone can tell of a file on its own disk, of whatever kind.
   const FileIdentity& local_identity() const { return local_identity_; }
+  // As fstat gives it. On a file system of an unknown kind, it may differ in the next open.
+  std::uint64_t shown_inode() const { return shown_inode_; }
   // There a file is born again when it is first opened for writing.
   bool is_on_overlay() const { return is_on_overlay_; }
   // Where there is no time of birth, it tells apart the files that have had one inode. It may be 0.
@@ -126,6 +129,7 @@ class DiskFile {
   bool is_regular_ = false;
   FileIdentity identity_;
   FileIdentity local_identity_;
+  std::uint64_t shown_inode_ = 0;
   bool is_on_overlay_ = false;
   std::uint64_t generation_ = 0;
   std::atomic<int> descriptor_ = -1;

@@ -45,23 +45,35 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
   return entries;
 }
 
+std::string prefix_of_labels_for_notes(const DiskFile& disk) {
+  return fmt::format("user.sluice.atomic-notes.{}-", disk.shown_inode());
+}
+
 }  // namespace
 
-NoteFolders::NoteFolders(DiskFile& disk, const fs::path& own)
+NoteFolders::NoteFolders(DiskFile& disk, const fs::path& own_notes)
     : disk_(disk),
-      own_(own),
-      names_(own.parent_path() / fmt::format(".{}.{}-names",
-                                             disk.local_identity().inode + disk.generation(),
-                                             kPurpose)) {}
+      own_(own_notes.parent_path()),
+      names_(own_.parent_path() / fmt::format(".{}.{}-names",
+                                              disk.local_identity().inode + disk.generation(),
+                                              kPurpose)),
+      label_of_own_notes_(prefix_of_labels_for_notes(disk) + own_notes.filename().string()) {
+  if (!disk.is_usable() || disk.local_identity().inode != 0) return;
+  for (const fs::path notes : disk.texts_of_labels(prefix_of_labels_for_notes(disk))) {
+    if (notes.parent_path() != own_ && notes.parent_path().native().ends_with(kPurpose)) {
+      notes_under_earlier_names_.push_back(notes);
+    }
+  }
+}
 
 void NoteFolders::create(DiskFile& notes) const {
   create_with_its_folder(notes);
+  if (disk_.local_identity().inode == 0) disk_.set_label(label_of_own_notes_, notes.path());
   put_up_signposts();
 }
 
 // A full disk, or one without attributes, is no reason to refuse atomic mode.
 void NoteFolders::put_up_signposts() const {
-  // There they would also lead to the notes of any later file of this name.
   if (disk_.local_identity().inode == 0) return;
   disk_.set_label(own_label(), own_);
   try {
@@ -79,6 +91,7 @@ std::string NoteFolders::own_label() const {
 }
 
 void NoteFolders::remove_own_if_empty() const {
+  if (disk_.local_identity().inode == 0) disk_.remove_label(label_of_own_notes_);
   const std::string label = own_label();
   if (rmdir(own_.c_str()) != 0) return;
   disk_.remove_label(label);
@@ -90,6 +103,7 @@ void NoteFolders::remove_own_if_empty() const {
 
 std::vector<fs::path> NoteFolders::list_files() const {
   std::vector<fs::path> files = entries_of(own_);
+  std::ranges::copy(notes_under_earlier_names_, std::back_inserter(files));
   if (disk_.local_identity().inode == 0) return files;
   const auto add = [&](const fs::path& folder) {
     if (folder == own_ || !folder.native().ends_with(kPurpose)) return;

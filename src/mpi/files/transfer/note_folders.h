@@ -3,6 +3,10 @@
 // An opening's own folder is named after the file. But the file may get another name, so a folder
 // has two signposts that do not depend on that. One lies beside it, and is named after the file's
 // inode. The other is an extended attribute, which also follows the file into another folder.
+//
+// On a file system of an unknown kind, a note does not say which file it is about, so those would
+// also lead to the notes of any later file of this name. There an attribute names one opening's
+// notes instead. It counts only under the same inode number, since `cp -a` copies it.
 #pragma once
 
 #include <filesystem>
@@ -16,8 +20,8 @@ class NoteFolders {
  public:
   static constexpr std::string_view kPurpose = "atomic";
 
-  // `own` need not exist.
-  NoteFolders(DiskFile& disk, const std::filesystem::path& own);
+  // `own_notes` need not exist, and nor need their folder.
+  NoteFolders(DiskFile& disk, const std::filesystem::path& own_notes);
 
   // Creates a file in its own folder, and that if need be.
   void create(DiskFile& notes) const;
@@ -32,6 +36,8 @@ class NoteFolders {
   DiskFile& disk_;
   const std::filesystem::path own_;
   const std::filesystem::path names_;  // it has an empty file for each folder beside it
+  const std::string label_of_own_notes_;
+  std::vector<std::filesystem::path> notes_under_earlier_names_;
 };
 
 }  // namespace sluice::mpi

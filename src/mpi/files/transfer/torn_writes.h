@@ -35,7 +35,7 @@ class TornWrites {
  public:
   // `own_notes` need not exist, and nor need their folder.
   TornWrites(DiskFile& disk, std::filesystem::path own_notes)
-      : disk_(disk), own_notes_(std::move(own_notes)), folders_(disk, own_notes_.parent_path()) {}
+      : disk_(disk), own_notes_(std::move(own_notes)), folders_(disk, own_notes_) {}
 
   const NoteFolders& folders() const { return folders_; }
   // For an open.
