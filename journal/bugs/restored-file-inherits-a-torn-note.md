@@ -10,6 +10,10 @@
 
 **Still open** on overlays, where the same fix [let half a write be read](copy-up-drops-a-torn-note.md), and on FUSE. The error names the file to remove.
 
+No safe fix is possible there. Take a torn file that has come through an image's layer, which may drop its attributes, and a sound one that `cp` has restored. Each has the old name, a new inode and a new time of birth,
+and lies beside the same note. They differ only in their bytes. The dead writer could not record how far it had come, and a backup may hold any bytes, so those do not tell either.
+Both must therefore get the same answer, and we refuse both.
+
 **Test.** `files.torn.on_zfs_a_note_is_about_the_file_and_not_its_name`. The test for an overlay, in `tests/launch/restarts/test_torn_files.py`, is expected to fail.
 
 **Cost.** One more `statx` for each open there.
