@@ -44,6 +44,7 @@ struct Context {
   LinkGuests* guests = nullptr;
   std::uint64_t links_awake = 0;
   std::int64_t links_pinging = 0;
+  std::int64_t idle_links_in_haste = 0;
   std::int64_t links_judging = 0;
 
   bool is_starting = false;

@@ -73,6 +73,9 @@ void Link::advance(Time now) {
   enter(next_state(now), now);
   share_suspicion(now);
   pinger_.set_active(!health_.is_idle() && ping_due() != kNever);
+  // If the faults are all short, a gap between them falls into this last stretch.
+  pinger_.set_idle_haste(health_.is_idle() && ping_due() != kNever &&
+                         now >= lull_too_long_at() - context_.silence_limit());
   if (now >= ping_due()) ask(now);
   if (now >= dial_due()) {
     dialer_.dial(health_.handshake_time(now), now).link = this;

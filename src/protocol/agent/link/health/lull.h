@@ -3,8 +3,9 @@
 // Health counts a silence only while the peer owes something. But even an idle peer sends
 // keep-alives, so a standing link that misses one asks, and is lost if that stays in vain.
 //
-// There are many such links and they ask gently, so they can miss the gap between two short faults.
-// So they wait out a further fault after each that they hear of, and any congestion.
+// There are many such links. They ask gently at first, and share one rate after that, so they can
+// miss the gap between two short faults. So they wait out a further fault after each that they hear
+// of, and any congestion.
 #pragma once
 
 #include "protocol/agent/link/context.h"

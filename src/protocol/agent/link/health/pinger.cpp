@@ -7,6 +7,10 @@ void Pinger::set_active(bool is_active) {
   SLUICE_CHECK(context_.links_pinging >= is_active && (!is_active || peers_incarnation_));
 }
 
+void Pinger::set_idle_haste(bool is_in_haste) {
+  context_.idle_links_in_haste += is_in_haste - std::exchange(is_in_haste_, is_in_haste);
+}
+
 bool Pinger::has_asked_long() const {
   return last_turn_ >= health_.doubt_from() + kCongestedMoment;
 }
@@ -18,6 +22,10 @@ bool Pinger::is_late_but_answered() const {
 
 // Two for each round trip at first, and then as many as the machine allows.
 Duration Pinger::interval() const {
+  if (is_in_haste_) {
+    return std::clamp(context_.idle_links_in_haste * kPingIntervalForEachLink,
+                      kShortestPingInterval, kIdlePingInterval);
+  }
   if (health_.is_idle()) return kIdlePingInterval;
   const Duration share = context_.links_pinging * kPingIntervalForEachLink;
   const Duration pace = has_asked_long() ? Duration{} : std::min(health_.round_trip() / 2, kMoment);

@@ -20,6 +20,8 @@ class Pinger {
 
   // Asking. The links that are active share the machine's rate.
   void set_active(bool is_active);
+  // An idle link whose deadline is near. Those share a rate of their own.
+  void set_idle_haste(bool is_in_haste);
   Duration interval() const;
   Time next_turn() const { return last_turn_ + interval(); }
   bool has_asked_long() const;
@@ -56,6 +58,7 @@ class Pinger {
   const NodeId peer_;
   std::optional<std::uint64_t> peers_incarnation_;
   bool is_active_ = false;
+  bool is_in_haste_ = false;
   Time last_turn_{};
   Time last_ping_{};
   Time last_answered_{};  // the latest ping that has had a pong

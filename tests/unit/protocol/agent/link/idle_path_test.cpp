@@ -38,6 +38,23 @@ TEST(IdlePath, ItFindsTheGapsBetweenItsCuts) {
   }
 }
 
+TEST(IdlePath, ItFindsGapsAsShortAsABusyLinkDoes) {
+  for (const bool passes_datagrams : {false, true}) {
+    for (Duration phase{}; phase < 8s; phase += 530ms) {
+      RunningJob job(4, passes_datagrams);
+      job.run(phase);
+      for (int cut = 0; cut < 5; ++cut) {
+        job.cut_path(1, 3, 9s);
+        job.run(9s);
+        job.forget_connections(1, 3);
+        job.run(passes_datagrams ? 30ms : 70ms);  // a handshake takes 50 ms here
+      }
+      job.run(30s);
+      EXPECT_EQ(job.count_failed(), 0u) << passes_datagrams << ", " << in_seconds(phase);
+    }
+  }
+}
+
 TEST(IdlePath, ThreeShortCutsOfItsEndsDoNotAddUp) {
   for (Duration phase{}; phase < 8s; phase += 500ms) {
     RunningJob job(4, true);
