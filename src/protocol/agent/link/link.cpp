@@ -17,7 +17,8 @@ Link::Link(Context& context, NodeId peer)
       health_(context),
       pinger_(context, health_, peer),
       dialer_(context.connections, context.config.self, peer),
-      prober_(context.connections, peer) {}
+      prober_(context.connections, peer),
+      first_contact_(context.config.silence_limit) {}
 
 // The states.
 

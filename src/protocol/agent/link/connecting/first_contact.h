@@ -4,11 +4,14 @@
 #include <algorithm>
 
 #include "protocol/agent/link/context.h"
+#include "protocol/agent/link/health/refusals.h"
 
 namespace sluice::link {
 
 class FirstContact {
  public:
+  explicit FirstContact(const SilenceLimit& limit) : refusals_(limit) {}
+
   // A link does not dial until its turn has come, or its peer has called. Returns whether the turn
   // sets it looking for a path.
   bool take_turn(Time now) {
@@ -26,17 +29,14 @@ class FirstContact {
   // A machine listens from before the job's start until its agent ends, so a slow network does not
   // explain refusals. A firewall's may pass, and get as long as any other fault.
   void on_refused(Time dialed, Time now) {
-    latest_refused_dial_ = std::max(latest_refused_dial_, dialed);
     has_found_path_ = true;
-    refused_since_ = std::min(refused_since_, now);
+    refusals_.add(dialed, now);
   }
-  void on_heard() { refused_since_ = kNever; }
-  Time refused_since() const { return refused_since_; }
-  // Only a dial from after the limit proves it, since we may have been paused in between.
+  void on_heard() { refusals_.clear(); }
+  Time refused_since() const { return refusals_.since(); }
   Time refused_too_long_at(const Context& context) const {
-    const bool counts = context.is_starting && refused_since_ != kNever &&
-                        latest_refused_dial_ >= refused_since_ + context.silence_limit();
-    return counts ? latest_refused_dial_ : kNever;
+    const bool counts = context.is_starting && refusals_.have_lasted(context.silence_limit());
+    return counts ? Time::min() : kNever;
   }
 
   // A link that is opened after the start is only a short cut, and nothing waits for it. And a
@@ -48,8 +48,7 @@ class FirstContact {
  private:
   Time turn_came_ = kNever;
   bool has_found_path_ = false;
-  Time refused_since_ = kNever;
-  Time latest_refused_dial_ = Time::min();
+  Refusals refusals_;
 };
 
 }  // namespace sluice::link

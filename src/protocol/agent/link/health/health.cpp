@@ -7,7 +7,7 @@ namespace sluice::link {
 void Health::await(Awaits what, LinkWatch watch, Time now) {
   if (is_idle() && what != Awaits::kKeepAlives) {
     waiting_since_ = last_bytes_ = last_proof_ = now;
-    refusal_.expect(false, now);
+    refusals_.clear();
     put_off_ = {};
     forget_stall();
     hindsight_.on_silence_begins(now);
@@ -177,7 +177,7 @@ void Health::time_answer(Answer answer, Time now) {
 void Health::on_handshake(Time now) {
   on_heard(now);
   last_proof_ = now;
-  refusal_.expect(false, now);
+  refusals_.clear();
 }
 
 // A long silence is for the first rule to judge, so it is not held against the path as well.
@@ -216,7 +216,7 @@ void Health::tell_of_outage(Time now) {
 void Health::on_reached(Time dialed, Time now) {
   const bool ends_cut = reached_at_ == kNever && first_dial_ < now - kMoment;
   reached_at_ = std::min(reached_at_, now);
-  refusal_.expect(false, now);
+  refusals_.clear();
   if (watch_ == LinkWatch::kAlways) {
     context_.isolation.on_contact(now);
     if (ends_cut) tell_of_outage(now);  // a peer that sleeps through that cannot
@@ -236,17 +236,14 @@ void Health::on_reached(Time dialed, Time now) {
 void Health::on_refused(Time dialed, Time now) {
   if (is_idle()) return;
   if (now - dialed <= kMoment) round_trip_.forget();
-  // Nobody knows what a dial would have met while this machine was paused, or the path was cut.
-  const Duration untried = now - std::exchange(last_refused_, now);
-  if (untried > kShortestOutage) refusal_.excuse(untried);
-  refusal_.expect(true, now);
-  const Duration length = refusal_.length(dialed);
+  refusals_.add(dialed, now);
   // Nobody waits for ever for a peer that has left.
   const bool is_gone = context_.config.silence_limit.chosen == SilenceLimit::kOff &&
-                       std::min(length, silence_.length(now)) >= SilenceLimit{}.deadline();
+                       refusals_.have_lasted(SilenceLimit{}.deadline()) &&
+                       silence_.length(now) >= SilenceLimit{}.deadline();
   const Duration explained = context_.closing ? Duration{} : hindsight_.explained(now);
-  const bool is_too_long = dialed - explained >= refusal_.reaches(context_.silence_limit());
-  if (is_gone || is_too_long) fatal_refusals_ = length;
+  const bool is_too_long = refusals_.have_lasted(context_.silence_limit() + explained);
+  if (is_gone || is_too_long) fatal_refusals_ = dialed - refusals_.since();
 }
 
 void Health::on_peer_failed(bool for_this_link, Time now) {

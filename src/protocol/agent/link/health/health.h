@@ -18,6 +18,7 @@
 #include "protocol/agent/link/context.h"
 #include "protocol/agent/link/health/failed_probes.h"
 #include "protocol/agent/link/health/hindsight.h"
+#include "protocol/agent/link/health/refusals.h"
 #include "protocol/agent/link/health/round_trip.h"
 #include "protocol/agent/link/health/silence.h"
 #include "protocol/agent/link/health/tcp_queue.h"
@@ -41,7 +42,10 @@ struct Answer {
 class Health {
  public:
   explicit Health(Context& context)
-      : context_(context), hindsight_(context), round_trip_(context.congestion) {}
+      : context_(context),
+        hindsight_(context),
+        round_trip_(context.congestion),
+        refusals_(context.config.silence_limit) {}
 
   void await(Awaits what, LinkWatch watch, Time now);
   void on_new_connection(Time now);
@@ -90,7 +94,7 @@ class Health {
 
   bool is_idle() const { return awaits_ == Awaits::kKeepAlives; }
   bool is_congested() const { return is_congested_; }
-  bool is_refused() const { return refusal_.is_counting(); }
+  bool is_refused() const { return !refusals_.is_empty(); }
   bool is_judging() const { return hindsight_.is_open(); }
   Time verdict_due() const { return hindsight_.verdict_due(); }
   // When the silence passes the limit.
@@ -156,8 +160,7 @@ class Health {
   bool was_last_heard_by_hello_ = false;
   Hindsight hindsight_;
   RoundTrip round_trip_;
-  Silence refusal_{kDefaultSilenceLimit};  // of dials
-  Time last_refused_{};
+  Refusals refusals_;
   std::optional<Duration> fatal_refusals_;
   Time peer_failed_at_ = kNever;  // when it first said so
   Time peer_lost_link_at_ = kNever;
