@@ -150,6 +150,7 @@ void Health::on_answer(Answer answer, Time now) {
   }
   on_heard(now);
   last_answer_ = now;
+  last_asked_ = std::max(last_asked_, answer.asked);
   on_proof_of_life(answer.asked);
   time_answer(answer, now);
   if (round_trip_.unsure_from() == kNever) hindsight_.decide(answer.is_pong, round_trip(), now);
@@ -426,8 +427,11 @@ Time Health::too_stalled_at() const {
   if (failed_probes_.outlast(limit.chosen)) return once_awake(usual);
   // If the peer has fallen silent well before then, it may be a short fault that is to blame.
   if (silence_.since() + kLongestWait < usual) usual = latest;
-  const Time excused = std::clamp(context_.congestion.last_sign() + kAfterCongestion, usual,
-                                  usual + kLongestStarvation);
+  Time last_excuse = context_.congestion.last_sign();
+  // Machines that pause in turn need a turn for each step of a handshake.
+  if (woke_at_ > std::max(stall_.since(), last_asked_)) last_excuse = std::max(last_excuse, woke_at_);
+  const Time excused =
+      std::clamp(last_excuse + kAfterCongestion, usual, usual + kLongestStarvation);
   // Congestion that has ended during a silence is for the first rule to judge.
   if (excused > usual && silence_.since() + kLongestWait < excused) return kNever;
   return once_awake(excused);

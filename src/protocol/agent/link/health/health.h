@@ -150,6 +150,7 @@ class Health {
   Silence silence_{SilenceLimit::kOff};
   Time last_proof_{};  // it was certainly alive then, however long the evidence took to come
   Time last_answer_{};
+  Time last_asked_{};  // of the questions that have been answered
   Time last_hearsay_{};
   Time excused_at_ = Time::min();  // the end of a long silence that our own short faults explain
   Time last_packet_{};             // from its machine, whatever that proved
