@@ -271,6 +271,7 @@ void Link::send_train(const Connection* connection, Time now) {
 }
 
 void Link::on_train_report(TrainReport report, Time now) {
+  pinger_.on_train_report(report.had_room);
   if (report.had_room) return health_.on_train_had_room(report.train_sent);
   SLUICE_MARK("link: a train found no room");
   if (!stream_.keeps_being_spoilt()) context_.congestion.on_full_queue(now);

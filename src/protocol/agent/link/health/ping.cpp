@@ -9,8 +9,9 @@ namespace sluice::link {
 
 std::optional<Ping> Ping::parse(ConstBytes datagram) {
   Ping ping;
-  if (datagram.size() != sizeof ping) return std::nullopt;
+  if (datagram.size() < sizeof ping) return std::nullopt;
   std::memcpy(&ping, datagram.data(), sizeof ping);
+  if (datagram.size() > sizeof ping && ping.kind != kWagon) return std::nullopt;
   constexpr std::array kKinds{kPing, kPong, kWagon, kRoom, kNoRoom, kCall, kTestimony};
   return std::ranges::find(kKinds, ping.kind) != kKinds.end() ? std::optional(ping) : std::nullopt;
 }

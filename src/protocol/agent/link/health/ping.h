@@ -33,7 +33,7 @@ struct Ping {
     std::uint64_t receivers_incarnation;
   };
 
-  // Nothing in the result is authentic yet.
+  // Nothing in the result is authentic yet. A wagon may have padding, which is ignored.
   static std::optional<Ping> parse(ConstBytes datagram);
   void sign(const Ends& ends) { tag = tag_for(ends); }
   bool is_signed_by(const Ends& ends) const;

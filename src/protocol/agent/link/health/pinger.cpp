@@ -58,12 +58,18 @@ void Pinger::pong(Receipt receipt) {
 }
 
 void Pinger::send_train(std::size_t packet_bytes, Time now) {
-  const std::uint16_t needed = wagons_as_long_as(packet_bytes);
-  const std::size_t length = train_length(needed);
-  SLUICE_CHECK(length <= kMostWagons);
-  for (Wagon wagon{0, needed}; wagon.place < length; ++wagon.place) {
-    send({.kind = Ping::kWagon, .sent = now, .receipt = {std::bit_cast<std::uint32_t>(wagon)}});
+  const TrainMaker::Train train = train_maker_.make(packet_bytes);
+  SLUICE_CHECK(train.wagons <= kMostWagons);
+  for (Wagon wagon{0, train.needed}; wagon.place < train.wagons; ++wagon.place) {
+    send({.kind = Ping::kWagon, .sent = now, .receipt = {std::bit_cast<std::uint32_t>(wagon)}},
+         train.datagram_bytes);
   }
+}
+
+// A slow answer shows that there is a real queue, and then longer wagons have nothing to tell.
+void Pinger::on_train_report(bool had_room) {
+  if (had_room) return train_maker_.keep_length();
+  if (health_.tcp_round_trip() <= kPromptRoundTrip) train_maker_.try_longer_wagons();
 }
 
 void Pinger::report_on_train(Time now) {
@@ -72,10 +78,12 @@ void Pinger::report_on_train(Time now) {
   }
 }
 
-void Pinger::send(Ping datagram) {
+void Pinger::send(Ping datagram, std::size_t padded_bytes) {
   datagram.from = context_.config.self;
   datagram.sign({context_.config.key, context_.incarnation, peers_incarnation_.value()});
-  context_.wire.send_datagram(peer_, std::as_bytes(std::span(&datagram, 1)));
+  std::array<std::byte, TrainMaker::kLongestWagon> bytes{};
+  std::memcpy(bytes.data(), &datagram, sizeof datagram);
+  context_.wire.send_datagram(peer_, ConstBytes(bytes).first(padded_bytes));
 }
 
 void Pinger::call(NodeId suspect, Time now) {

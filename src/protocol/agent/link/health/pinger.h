@@ -35,6 +35,7 @@ class Pinger {
   void skip_turn(Time now) { last_turn_ = now; }
 
   void send_train(std::size_t packet_bytes, Time now);
+  void on_train_report(bool had_room);
   Time report_due() const { return trains_.report_due(); }
   void report_on_train(Time now);
 
@@ -50,7 +51,7 @@ class Pinger {
   void pong(Receipt receipt);
 
  private:
-  void send(Ping datagram);
+  void send(Ping datagram, std::size_t padded_bytes = sizeof(Ping));
   bool is_authentic(const Ping& datagram) const;
 
   Context& context_;
@@ -67,6 +68,7 @@ class Pinger {
   Time peers_last_ping_ = Time::min();  // on its own clock
   Time peers_last_call_ = Time::min();  // likewise
   Time last_testified_{};               // the latest of our calls that it has answered
+  TrainMaker train_maker_;
   TrainCounter trains_;
   Time last_reported_{};  // the latest of our trains that the peer has reported on
 };

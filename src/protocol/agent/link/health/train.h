@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <bitset>
 #include <optional>
+#include <utility>
 
 #include "protocol/agent/link/timers.h"
 
@@ -26,17 +27,38 @@ struct TrainReport {
 
 inline constexpr std::size_t kMostWagons = 160;
 
-// A train has a third more wagons than it needs, so that chance losses do not pass for a full
-// queue.
-constexpr std::size_t train_length(std::size_t needed) {
-  return needed + std::max<std::size_t>(needed / 3, 4);
-}
+// The sending end. A firewall that counts datagrams cuts a train short too, but lets it pass in
+// fewer and longer wagons, for which a full queue has no more room. So each length is tried in turn.
+class TrainMaker {
+  static constexpr std::size_t kTcpHeaders = 66, kUdpHeaders = 42, kShortestWagon = 82;
 
-// How many wagons take as much room in a queue as a packet of TCP that carries so many bytes.
-constexpr std::uint16_t wagons_as_long_as(std::size_t packet_bytes) {
-  constexpr std::size_t kTcpHeaders = 66, kWagonWithHeaders = 82;
-  return static_cast<std::uint16_t>((packet_bytes + kTcpHeaders) / kWagonWithHeaders + 1);
-}
+ public:
+  static constexpr std::size_t kLongestWagon = 16 * kShortestWagon;  // both with their headers
+
+  struct Train {
+    std::size_t datagram_bytes;
+    std::uint16_t needed;
+    std::size_t wagons;
+  };
+  // One that takes as much room in a queue as a packet of TCP that carries so many bytes.
+  Train make(std::size_t packet_bytes) {
+    const std::size_t room = packet_bytes + kTcpHeaders;
+    // If no report comes, the wagons may have been too long for the path themselves.
+    wagon_bytes_ = std::exchange(next_wagon_bytes_, kShortestWagon);
+    if (wagon_bytes_ > std::min(kLongestWagon, room / 2)) wagon_bytes_ = kShortestWagon;
+    const std::size_t needed = room / wagon_bytes_ + 1;
+    // A third more, so that chance losses do not pass for a full queue.
+    const std::size_t spare =
+        std::max({needed / 3, 4 * kShortestWagon / wagon_bytes_, std::size_t{1}});
+    return {wagon_bytes_ - kUdpHeaders, static_cast<std::uint16_t>(needed), needed + spare};
+  }
+  void keep_length() { next_wagon_bytes_ = wagon_bytes_; }
+  void try_longer_wagons() { next_wagon_bytes_ = 2 * wagon_bytes_; }
+
+ private:
+  std::size_t wagon_bytes_ = kShortestWagon;
+  std::size_t next_wagon_bytes_ = kShortestWagon;
+};
 
 // The receiving end. Only the latest train counts, and it is reported once.
 class TrainCounter {

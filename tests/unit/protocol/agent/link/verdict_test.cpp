@@ -223,6 +223,78 @@ TEST(LinkVerdict, RefusalsOnEitherSideOfACutAreNotOneLongRefusal) {
   EXPECT_FALSE(network.lost_anything());
 }
 
+void refuse_around_a_cut(FakeNetwork& network, Duration cut) {
+  network.a->refuses = network.b->refuses = true;
+  network.reset_connections();
+  network.run(3s);
+  network.a->is_cut = network.b->is_cut = true;
+  network.run(cut);
+  network.a->is_cut = network.b->is_cut = false;
+  network.run(4s);
+  network.a->refuses = network.b->refuses = false;
+  network.run(10s);
+}
+
+TEST(LinkVerdict, RefusalsAroundACutDoNotAddUpInAStart) {
+  FakeNetwork network;
+  network.a->links.begin_start(network.now + 60s);
+  network.open_both(LinkWatch::kAlways);
+  refuse_around_a_cut(network, 9s);
+  EXPECT_FALSE(network.lost_anything());
+  EXPECT_TRUE(network.a->links.is_up(1));
+}
+
+TEST(LinkVerdict, RefusalsAroundACutDoNotAddUpUnderARaisedLimit) {
+  for (const Duration limit : {Duration(60s), SilenceLimit::kOff}) {
+    FakeNetwork network;
+    network.passes_datagrams = false;
+    for (const NodeId machine : {0, 1}) {
+      LinkConfig config = FakeNetwork::config_of(machine);
+      config.silence_limit.chosen = limit;
+      network.restart(config);
+    }
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    refuse_around_a_cut(network, 50s);
+    EXPECT_FALSE(network.lost_anything()) << in_seconds(limit);
+  }
+}
+
+TEST(LinkVerdict, MachinesWithoutAConnectionThatAreNeverAwakeTogetherAreOnlyDelayed) {
+  for (const bool passes_datagrams : {true, false}) {
+    for (Duration turn = 2s; turn <= 9100ms; turn += 710ms) {
+      FakeNetwork network;
+      network.passes_datagrams = passes_datagrams;
+      network.open_both(LinkWatch::kAlways);
+      network.run(1s);
+      FakeNetwork::Host *sleeper = network.a.get(), *other = network.b.get();
+      int room = 0;  // in the sleeper's socket
+      network.tamper_with_datagram = [&](NodeId, Blob& bytes) {
+        if (--room < 0) bytes.clear();
+      };
+      sleeper->is_paused = true;
+      network.reset_connections();
+      for (int turns = 0; turns < 12; ++turns) {
+        room = 32;
+        other->send(100);
+        network.run(turn);
+        other->is_paused = true;
+        network.run(200ms);
+        sleeper->is_paused = false;
+        std::swap(sleeper, other);
+      }
+      sleeper->is_paused = false;
+      network.tamper_with_datagram = nullptr;
+      network.run(20s);
+      for (const FakeNetwork::Host* host : {sleeper, other}) {
+        EXPECT_EQ(host->records.losses, std::vector<std::string>{})
+            << passes_datagrams << ", " << in_seconds(turn);
+      }
+      EXPECT_TRUE(other->got_all_from(*sleeper) && sleeper->got_all_from(*other));
+    }
+  }
+}
+
 TEST(LinkVerdict, ItReachesAPeerThatWakesOnlyAfterItsJudgeHasLeft) {
   FakeNetwork network;
   network.open_both(LinkWatch::kWhileInUse);
@@ -440,6 +512,23 @@ TEST(LinkVerdict, AQueueWithNoRoomForALongPacketIsOnlyDelay) {
 }
 
 TEST(LinkVerdict, AFullQueueOnAFastCableIsOnlyDelay) { expect_only_delay_without_room(300us); }
+
+TEST(LinkVerdict, ALimitOnBurstsOfDatagramsDoesNotHideADeadPath) {
+  for (const int burst : {5, 7, 10, 16}) {
+    FakeNetwork network;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    int sent = 0;
+    network.tamper_with_datagram = [&](NodeId from, Blob& bytes) {
+      if (from != 0) return;
+      sent = network.a->burst_at == network.now ? sent + 1 : 1;
+      if (sent > burst || bytes.size() > 548) bytes.clear();
+    };
+    drop_long_packets(network, 1h);
+    network.run(26s);
+    EXPECT_EQ(network.a->records.losses.size(), 1u) << burst;
+  }
+}
 
 TEST(LinkVerdict, AQueueThatHoldsOnlyTcpIsOnlyDelay) {
   for (const Duration one_way : {200ms, 800ms, 1600ms, 3000ms}) {
