@@ -262,6 +262,11 @@ std::size_t Network::packet_bytes(ConnectionId connection) const {
   return bytes > 0 ? bytes : Wire::packet_bytes(connection);
 }
 
+bool Network::has_packets_in_flight(ConnectionId connection) const {
+  const Parts::Socket* socket = parts_->find(connection);
+  return socket && has_segments_in_flight(socket->fd.get());
+}
+
 std::size_t Network::descriptor_limit() const { return sysconf(_SC_OPEN_MAX); }
 
 void Network::fill_random(Bytes out) { randombytes_buf(out.data(), out.size()); }

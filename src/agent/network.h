@@ -42,6 +42,7 @@ class Network : public Wire {
   void close(ConnectionId connection) override;
   void fill_random(Bytes out) override;
   std::size_t packet_bytes(ConnectionId connection) const override;
+  bool has_packets_in_flight(ConnectionId connection) const override;
   std::size_t descriptor_limit() const override;
 
  private:

@@ -46,6 +46,7 @@ class Link {
   void set_need(Need need, Time now);
   void trust_path(Time patient_until);  // until the need is over
   Bytes append(std::size_t record_bytes) { return stream_.append(record_bytes); }
+  void chase() { stream_.chase(); }
   void set_last_words(ConstBytes record, Time now);
   NodeId peer() const { return peer_; }
   State state() const { return state_; }

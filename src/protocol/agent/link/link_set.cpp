@@ -15,6 +15,7 @@ static_assert(kMaxRecordBytes + link::kFrameOverhead <= link::kMaxFrameBytes);
 
 // Waking this long after a deadline means that the machine was stopped, not merely busy.
 constexpr Duration kOwnPauseAfter = std::chrono::milliseconds(400);
+constexpr Duration kChaseInterval = std::chrono::milliseconds(3);
 
 bool is_established(const Connection& connection) {
   return connection.stage == Connection::Stage::kEstablished;
@@ -65,6 +66,7 @@ struct LinkSet::Parts {
   link::FirstDials first_dials{context.config, links};
   link::Witnesses witnesses{context, links};
   Time last_seen;
+  Time next_chase{};
 };
 
 LinkSet::LinkSet(const LinkConfig& config, Wire& wire, LinkListener& listener, Time now)
@@ -172,6 +174,14 @@ bool LinkSet::is_delivered_up_to(NodeId peer, std::uint64_t mark) const {
 bool LinkSet::is_written(NodeId peer) const {
   const link::Link* link = parts_->links.find(peer);
   return !link || link->stream().is_written();
+}
+
+void LinkSet::chase_lost_packets(Time now) {
+  if (now < parts_->next_chase || is_congested()) return;
+  parts_->next_chase = now + kChaseInterval;
+  parts_->links.for_each([&](const link::Link& link) {
+    if (link.stream().is_worth_chasing(now)) parts_->links.touch(link.peer()).chase();
+  });
 }
 
 void LinkSet::begin_closing() {

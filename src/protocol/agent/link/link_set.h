@@ -101,6 +101,8 @@ class LinkSet {
   bool is_delivered_up_to(NodeId peer, std::uint64_t mark) const;
   // Whether the connection, if there is one, has taken all that was to be written.
   bool is_written(NodeId peer) const;
+  // Call it every few milliseconds while a lost packet must not wait for TCP's timeout.
+  void chase_lost_packets(Time now);
   // The job is ending: from now on, acknowledge at once.
   void begin_closing();
   // Appends the record that tells of the job's failure. If the link does not deliver it soon, it

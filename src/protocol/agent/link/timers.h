@@ -11,6 +11,8 @@ using namespace std::chrono_literals;
 
 // A packet costs far more than the memory that it would free, so acknowledgements wait for a ride.
 inline constexpr Duration kAcknowledgeAfter = 200ms;
+// A kernel puts its own off for up to 40 ms. A packet that has none after this is probably lost.
+inline constexpr Duration kChaseAfter = 45ms;
 // Some networks forget a path that is not used for half a minute, and are slow to find it again.
 // And the deadline for a silence must fit between a lost keep-alive and P6's 30 s.
 inline constexpr Duration kKeepAliveInterval = 7s;

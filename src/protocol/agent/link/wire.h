@@ -27,6 +27,8 @@ class Wire {
   virtual void fill_random(Bytes out) = 0;
   // How much the longest packet of this connection carries.
   virtual std::size_t packet_bytes(ConnectionId /*connection*/) const { return 1448; }
+  // Whether the peer's kernel has yet to acknowledge some.
+  virtual bool has_packets_in_flight(ConnectionId /*connection*/) const { return false; }
   // For all that the process has open.
   virtual std::size_t descriptor_limit() const { return SIZE_MAX; }
 };

@@ -156,6 +156,7 @@ void Recovery::advance(Time now) {
     resume(now);
     now = now_;
   }
+  if (is_stopped()) links_.chase_lost_packets(now);
   timing_.advance(job_.shape.nodes == 1 ? epochs_ended_ : other_root_epochs_ended_, now);
 }
 

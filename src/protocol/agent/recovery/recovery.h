@@ -106,7 +106,7 @@ class Recovery {
   const JobSettings& job_;
   const RecoveryLimits& limits_;
   NodeId self_;
-  const LinkSet& links_;
+  LinkSet& links_;
   RecordWriter writer_;
   Traffic& traffic_;
   Drain drain_;

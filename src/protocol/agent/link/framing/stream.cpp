@@ -155,6 +155,15 @@ Time Stream::deadline() const {
   return std::min(beat, acknowledgement_due_);
 }
 
+bool Stream::is_worth_chasing(Time now) const {
+  return records_written_at_ <= now - kChaseAfter && connection_ && !is_delivered();
+}
+
+void Stream::chase() {
+  records_written_at_ = kNever;
+  must_speak_ |= context_.wire.has_packets_in_flight(connection_->id);
+}
+
 void Stream::flush(Time now) {
   if (now >= deadline()) {
     // Behind our own data a heartbeat would only add to the queue.
@@ -178,6 +187,7 @@ bool Stream::write_some(Time now) {
     std::array<ConstBytes, kPiecesPerWrite> pieces;
     const std::size_t count = outgoing_.gather(pieces, [&](Bytes frame) { seal(frame, 0, now); });
     outgoing_.on_written(write(std::span(pieces).first(count)));
+    records_written_at_ = now;
   }
   return must_speak_ || has_frames();
 }

@@ -55,6 +55,9 @@ class Stream {
   bool on_receipt(Receipt receipt, Time now);
 
   void hurry_acknowledgement() { must_speak_ |= acknowledgement_due_ != kNever; }
+  // TCP repeats a lost packet at once if another follows it. So an empty frame does, once.
+  bool is_worth_chasing(Time now) const;
+  void chase();
   void flush(Time now);
   Time deadline() const;
 
@@ -82,6 +85,7 @@ class Stream {
   std::size_t furthest_ = 0;      // that the peer has got in the oldest unacknowledged frame
   std::size_t times_spoilt_ = 0;  // that frame
   Time last_beat_{};
+  Time records_written_at_ = kNever;  // the last ones, unless they have been chased
   bool challenge_ = true;
   Time challenge_sent_ = kNever;
   bool must_speak_ = false;  // a frame is due at once, even an empty one

@@ -53,6 +53,10 @@ void FakeNetwork::Host::close(ConnectionId id) {
   network.ends_.erase(id);
 }
 
+bool FakeNetwork::Host::has_packets_in_flight(ConnectionId id) const {
+  return network.ends_.at(id).in_flight > 0;
+}
+
 void FakeNetwork::Host::fill_random(Bytes out) {
   for (std::byte& byte : out) byte = std::byte(network.random());
 }
@@ -135,6 +139,13 @@ void FakeNetwork::send_across(ConnectionId from, Event event) {
   if (host(end.host).is_cut) end.is_backing_off = true;
   if (end.is_backing_off) return;
   hold_back_if_long(end, event);
+  if (is_open(from ^ 1)) {
+    for (Event& earlier : ends_.at(from ^ 1).events) {
+      if (earlier.is_lost) earlier.at = std::min(earlier.at, event.at + 2 * delay);
+    }
+  }
+  event.is_lost = std::exchange(host(end.host).loses_next_write, false);
+  if (event.is_lost) event.at += std::chrono::milliseconds(200);
   post(from ^ 1, std::move(event));
 }
 

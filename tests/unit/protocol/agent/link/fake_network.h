@@ -24,6 +24,7 @@ class FakeNetwork {
     void send_datagram(NodeId peer, ConstBytes datagram) override;
     void close(ConnectionId connection) override;
     void fill_random(Bytes out) override;
+    bool has_packets_in_flight(ConnectionId connection) const override;
 
     void send(std::size_t bytes) { records.send(links, 1 - self, bytes); }
     std::uint32_t received() { return records.received[1 - self]; }
@@ -36,6 +37,8 @@ class FakeNetwork {
     bool is_paused = false;
     bool is_cut = false;  // nothing that it sends arrives
     bool refuses = false;
+    // TCP repeats it after 200 ms, or as soon as a later packet has shown the gap.
+    bool loses_next_write = false;
     // Until then its long writes are dropped, unless they are among the first bytes of their
     // connection. They are sent again as TCP would, after 200 ms and then ever later.
     Time drops_long_writes_until{};
@@ -84,6 +87,7 @@ class FakeNetwork {
     Blob bytes{};
     std::size_t window_used = 0;
     bool is_resent = false;
+    bool is_lost = false;
   };
   // Ends come in pairs, whose ids differ in the lowest bit.
   struct End {

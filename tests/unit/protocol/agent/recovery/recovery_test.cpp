@@ -102,6 +102,12 @@ TEST_P(RecoveryTime, TheFirstRootMayAwaitTheSecondEvenWhenThatIsIdle) {
 
 TEST_P(RecoveryTime, NoStall) { expect_reported_closely(); }
 
+TEST_P(RecoveryTime, ALostPacketDoesNotWaitForTcpsTimeout) {
+  child.host.loses_next_write = true;
+  expect_reported_closely();
+  EXPECT_LT(true_time(), kRecoveryBudget);
+}
+
 TEST_P(RecoveryTime, StalledAlertCountsOnce) {
   cut_for_9_s(child);
   expect_reported_closely();
