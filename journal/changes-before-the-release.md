@@ -15,7 +15,7 @@ Each of these bugs has an entry in [journal/bugs/](bugs/).
 - That wait for a neighbour is not cut short by `--grace`, which ends only the ranks and their children. After a job that went well, a machine says goodbye
   to its parent with a new record, and exits a round trip later.
 - A machine that is lost or cut off while the links come up is reported within 25 s, and not at `--join-timeout`. For that, machine 0 has a link to every
-  machine during a start that takes over 5 s, and a silence of 20 s on one of those ends the start. It does without them if its limit on open files is [too low](../docs/limits.md#while-a-job-starts).
+  machine during a start that takes over 5 s, and a silence of 20 s on one of those ends the start. It does without them if its limit on open files is [too low](bugs/few-descriptors-hide-a-loss-in-the-start.md).
 - The join takes about 40 ms and a round trip longer, in which machine 0 names its launch. A machine that has missed its job during a cut now fails, instead of joining the next job on that port. To tell that from a restart of machine 0, launches
   leave notes in the user's kernel keyring, which expire by themselves and keep out of the last quarter of its quota. Where there is none, as in many containers, a machine that has missed such a restart fails too, unless that host has rebooted.
 - Machine 0 drops a call on which the join's answer has been held up for 4 s, and the other machine calls again. So short cuts at that moment no longer add up and end the job.

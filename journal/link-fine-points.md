@@ -55,7 +55,7 @@ congestion.
 
 A short queue can be so full that nothing crawls and no answer is late. So a link that has stood still for 4 s sends *trains*: bursts of
 datagrams as short as a ping, which together take as much room as a packet of full size. A path that drops long packets passes them all.
-A full queue drops the tail, and that is a sign of congestion too. So are dials that keep taking far longer than pongs, as where TCP has a queue of its own. Trains
+A full queue drops the tail, and that is a sign of congestion too, though [longer wagons are then tried](bugs/udp-rate-limit-hides-dead-path.md). So are dials that keep taking far longer than pongs, as where TCP has a queue of its own. Trains
 then prove nothing for a link whose dials are not quick.
 
 While there are such signs, the link also *probes*. A probe is a dial whose hello comes behind a packet of full size. Congestion lets some

@@ -6,7 +6,7 @@
 In a job of two machines or racks, faults of either count as faults of the one path.
 
 **Cause.** Faults that span 10.9 s count as one unless a question and its answer fit between them. That takes 20 ms, or up to 300 ms on a slow network or without UDP, where dials come every 250 ms.
-[An idle link](idle-path-cut-told-late.md) asks no more often than that either, but there the faults must span over 20 s.
+Links that are silent together share one rate, which takes 5 ms for each. On [an idle link](idle-path-misses-short-gaps.md) the faults must span over 20 s.
 
 **Still open, and no rule can close it.** A machine decides by its clock and by the packets that reach it. So two runs that lose the same packets end alike.
 

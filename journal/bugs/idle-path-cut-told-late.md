@@ -16,4 +16,4 @@ A tester thus ended a healthy job with three cuts of 8 s. Now its own short cut 
 
 **Test.** `IdlePath.*`, which has the chain that undid the earlier rule; `test_a_cut_of_an_idle_path_is_told_in_time`; and `LongUnwatchedFaults` in `tests/fault/test_verdict.py` (only in `make test-verdict`).
 
-**Cost.** Keep-alives every 7 s and not 12. A lasting cut between two neighbours now ends a job that would never have used that path. So can short cuts of just that path which span over 20 s, with [gaps under 300 ms](faults-with-short-gaps-add-up.md).
+**Cost.** Keep-alives every 7 s and not 12. A lasting cut between two neighbours now ends a job that would never have used that path. At first [short cuts of just that path](idle-path-misses-short-gaps.md) could too.

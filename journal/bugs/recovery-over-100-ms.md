@@ -12,6 +12,14 @@ and no protocol can bring it a resume then. Two waves on bare sockets, beside bu
 
 **Test.** `bench/scale` has the cases for real machines. `make test-100-ms` runs `tests/e2e/recovery_time.py` on one host, which needs 32 idle cores, or 3 with `TEST_NODES=100`. Its two tests are expected to fail.
 
+## After a lost packet
+
+Before Linux 6.15 a link cannot lower TCP's timeout of 200 ms, and a record of a recovery often travels alone. So a machine that is stopped now sends one empty frame behind records that its peer's kernel
+has not acknowledged after 45 ms. TCP then sees the gap, and repeats the packet at once. `RecoveryTime.ALostPacketDoesNotWaitForTcpsTimeout` tests it.
+
+We ran eight machines with `rto_min 200ms` on their routes and 2% of TCP's packets lost. With `--recovery strict`, 11 of 60 recoveries took over 190 ms before the change, and 3 of 180 after it. Those three were not traced.
+By default the second tree and the fence had already hidden such losses: none of 60 was over 100 ms. No older kernel was run.
+
 ## On one host
 
 With 4,096 ranks as 1,000 nodes of one virtual host of 32 cores, it depends on how much processor time that host loses to others. When it lost 12%, none of 100
@@ -36,7 +44,7 @@ none of 60 was over. With a core for each of 1,000 [simulated machines](../a-hun
 
 - **No wake-up was lost.** Of 49,530 records in those 21 recoveries, none lay for over 2 ms while its receiver slept.
 - **Nothing waited for a retransmission,** for the same reason. The trace does show such waits. With 0.5% of TCP's packets dropped, records lay for up to 43 ms, the incast's median rose
-  from 24 to 45 ms, and the longest of 100 took 63 ms. Before Linux 6.15 a link cannot lower TCP's timeout of 200 ms, so a lossy network may break the promise there. That was not tried.
+  from 24 to 45 ms, and the longest of 100 took 63 ms.
 - **One recovery can follow another.** A machine that overflows, and is fenced before it has said so, needs the next recovery, whose time counts from that rejection. This happened
   in 2 of the 21, and in 4 of 6 in a shorter run. But in each of them that machine was running or waiting for a core all the while, and never slept for the earlier resume.
   The next recovery must hear from it, so starting that one sooner would not end it sooner.

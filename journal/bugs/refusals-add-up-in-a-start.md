@@ -5,10 +5,12 @@
 **How it showed.** As the links came up, machine 2 refused machine 1 twice for 3 s, and machine 1 was cut off or stopped for the 9 s between. The start failed with "refused connections for 13.0 s".
 With `--silence-limit off`, refusals of 2 and 3 s around a cut of the dialer of 22 s ended a running job. Without the second refusal, both jobs lived.
 
-**Cause.** [The rule for gaps between refusals](refusals-add-up-across-a-pause.md) is missing in two places. `FirstContact` keeps a run of refusals of its own,
-and `Health::on_refused` takes a peer for gone by the whole length of the run, gaps included.
+**Cause.** [The rule for gaps between refusals](refusals-add-up-across-a-pause.md) was missing in two places. `FirstContact` kept a run of refusals of its own,
+and `Health::on_refused` took a peer for gone by the whole length of the run, gaps included.
 
-**Still open.** No fix has been tried yet.
+**Fix.** One class, `link/health/refusals.h`, now keeps every run of refusals and leaves its gaps out. How much it may leave out grows with the silence limit.
 
-**Test.** Expected to fail, in `tests/fault/test_false_alarms.py`:
-`test_two_short_refusals_of_a_first_dial_around_a_cut_of_the_dialer`.
+**Test.** `LinkVerdict.RefusalsAroundACutDoNotAddUpInAStart` and `RefusalsAroundACutDoNotAddUpUnderARaisedLimit`, and
+`test_two_short_refusals_of_a_first_dial_around_a_cut_of_the_dialer` in `tests/fault/test_false_alarms.py`.
+
+**Cost.** If the dialer is cut off or paused in a start, a dead agent is told up to 10.9 s later. The refusals on both sides of a gap still count together, so two that fill 10.9 s are [a chain](chain-of-short-faults-kills.md).

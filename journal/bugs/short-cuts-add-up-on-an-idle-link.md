@@ -6,7 +6,7 @@
 
 **Cause.** Machine 1 judged during its second cut, in which it could not hear that machine 3 had come back.
 
-**Fix.** An idle link waits 10.9 s beyond any short spell in which neither the tree nor a witness has answered its machine. Cuts of the path alone, with gaps of 60 ms, [still add up](faults-with-short-gaps-add-up.md).
+**Fix.** An idle link waits 10.9 s beyond any short spell in which neither the tree nor a witness has answered its machine. Cuts of the path alone, with gaps of 60 ms, [needed another fix](idle-path-misses-short-gaps.md).
 
 **Test.** `IdlePath.ThreeShortCutsOfItsEndsDoNotAddUp`.
 

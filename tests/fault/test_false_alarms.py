@@ -1,8 +1,10 @@
-"""Healthy jobs that the deadline for refused dials must not end."""
+"""Healthy jobs that the links' deadlines must not end."""
 
+import time
+from signal import SIGCONT, SIGSTOP
+
+import processes
 from network import Network, address, run
-from open_bug import open_bug
-from test_open_verdict import ENDED
 from test_verdict import VerdictTest
 from traffic_job import follow
 
@@ -19,7 +21,20 @@ def refuse_caller(network, machine, caller, seconds):
 
 
 class OnlyDelay(VerdictTest):
-    @open_bug("refusals-add-up-in-a-start", ENDED)
+    def test_two_machines_without_a_connection_pause_in_turn(self):
+        network, job = self.start_ring(2)
+        sleeper, other = job.machine_pids(0), job.machine_pids(1)
+        processes.send_signal(sleeper, SIGSTOP)
+        network.reset_connections(1)
+        for _ in range(5):
+            self.assert_runs_on(job, 7.8)
+            processes.send_signal(other, SIGSTOP)
+            time.sleep(0.2)
+            processes.send_signal(sleeper, SIGCONT)
+            sleeper, other = other, sleeper
+        processes.send_signal(sleeper, SIGCONT)
+        self.assert_runs_on(job, 5)
+
     def test_two_short_refusals_of_a_first_dial_around_a_cut_of_the_dialer(self):
         network = Network(4)
         job = self.join_all_but_the_last(network)

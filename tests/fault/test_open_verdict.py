@@ -38,21 +38,6 @@ class EndsAHealthyJob(VerdictTest):
                (15, lambda: network.cut_beside(0, 8)))
         self.assert_runs_on(job, 16)
 
-    @open_bug("pauses-in-turn-kill-the-job", ENDED)
-    def test_two_machines_without_a_connection_pause_in_turn(self):
-        network, job = self.start_ring(2)
-        sleeper, other = job.machine_pids(0), job.machine_pids(1)
-        processes.send_signal(sleeper, SIGSTOP)
-        network.reset_connections(1)
-        for _ in range(5):
-            self.assert_runs_on(job, 7.8)
-            processes.send_signal(other, SIGSTOP)
-            time.sleep(0.2)
-            processes.send_signal(sleeper, SIGCONT)
-            sleeper, other = other, sleeper
-        processes.send_signal(sleeper, SIGCONT)
-        self.assert_runs_on(job, 5)
-
     @open_bug("faults-of-tcp-add-up", ENDED)
     def test_two_machines_lose_long_packets_in_turn(self):
         network, job = self.start_alltoall()
@@ -90,13 +75,6 @@ class EndsAHealthyJob(VerdictTest):
 
 
 class TellsTooLate(VerdictTest):
-    @open_bug("udp-rate-limit-hides-dead-path", UNTOLD)
-    def test_a_path_passes_no_data_behind_a_limit_on_udp(self):
-        network, job = self.start_alltoall()
-        network.limit_bursts_of_datagrams(10)
-        network.drop_longer_than(600, source=2)
-        self.assert_told_in_time(job, time.time(), network.machines)
-
     @open_bug("dead-path-behind-a-deep-queue", UNTOLD)
     def test_a_path_passes_no_data_and_loses_much_else(self):
         network, job = self.start_alltoall()

@@ -225,7 +225,7 @@ class SlowStart(HeldJoinTest):
         self.assertIsNone(job.cause())
 
 
-class ToldLate(TrafficTest):
+class ToldLate(VerdictTest):
     def test_a_machine_loses_power_before_mpi_init(self):
         self.lose_a_machine_at_the_start(Network(4))
 
@@ -267,6 +267,12 @@ class ToldLate(TrafficTest):
         at = time.time()
         network.drop_longer_than(600, source=2, target=0)
         self.assert_told_in_time(job, at, network.machines)
+
+    def test_a_path_passes_no_data_behind_a_limit_on_udp(self):
+        network, job = self.start_alltoall()
+        network.limit_bursts_of_datagrams(10)
+        network.drop_longer_than(600, source=2)
+        self.assert_told_in_time(job, time.time(), network.machines)
 
     def test_the_path_that_passes_no_data_drops_the_news_too(self):
         network = Network(4)
