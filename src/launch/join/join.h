@@ -44,7 +44,7 @@ struct JoinRoster {
   // Of the job's key; random. It must stay hidden: with it, a link's handshake would confirm a
   // guess of the secret.
   std::string seed;
-  AddressExcerpt addresses;  // as machine 0 sees them
+  AddressExcerpt addresses;          // as machine 0 sees them
   bool check_ins_use_links = false;  // or else the join's port: see check_in.h
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, addresses, check_ins_use_links)

@@ -429,7 +429,8 @@ Time Health::too_stalled_at() const {
   if (silence_.since() + kLongestWait < usual) usual = latest;
   Time last_excuse = context_.congestion.last_sign();
   // Machines that pause in turn need a turn for each step of a handshake.
-  if (woke_at_ > std::max(stall_.since(), last_asked_)) last_excuse = std::max(last_excuse, woke_at_);
+  if (woke_at_ > std::max(stall_.since(), last_asked_))
+    last_excuse = std::max(last_excuse, woke_at_);
   const Time excused =
       std::clamp(last_excuse + kAfterCongestion, usual, usual + kLongestStarvation);
   // Congestion that has ended during a silence is for the first rule to judge.

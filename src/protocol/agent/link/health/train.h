@@ -28,7 +28,8 @@ struct TrainReport {
 inline constexpr std::size_t kMostWagons = 160;
 
 // The sending end. A firewall that counts datagrams cuts a train short too, but lets it pass in
-// fewer and longer wagons, for which a full queue has no more room. So each length is tried in turn.
+// fewer and longer wagons, for which a full queue has no more room. So each length is tried in
+// turn.
 class TrainMaker {
   static constexpr std::size_t kTcpHeaders = 66, kUdpHeaders = 42, kShortestWagon = 82;
 
