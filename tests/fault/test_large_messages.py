@@ -127,8 +127,8 @@ class Pushed(OnlyDelay):
 class BehindAFirewall(JobTest):
     """The scenes are in tests/e2e/programs/connections.cpp. Each machine has one rank."""
 
-    def start(self, scene):
-        environment = {**os.environ, "SLUICE_SECRET": secrets.token_hex(16)}
+    def start(self, scene, **variables):
+        environment = {**os.environ, "SLUICE_SECRET": secrets.token_hex(16), **variables}
         machines = len(self.network.machines)
         self.launchers = [
             subprocess.Popen([*self.network.on(machine),
@@ -168,7 +168,7 @@ class BehindAFirewall(JobTest):
 
     def test_a_forgotten_connection_is_closed_before_a_message_needs_it(self):
         self.network = Network(2, mtu=60_000)
-        self.start("idle")
+        self.start("idle", SLUICE_LANES="off")  # the scene would count a lane as a connection
         processes.wait_until(lambda: len(list(self.scratch.glob("idle-*"))) == 2, 60, "both ranks")
         for machine in self.network.machines:
             listening = self.network.listening_ports(machine)
