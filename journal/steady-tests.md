@@ -193,9 +193,26 @@ between the pause and the time that the test itself took to end it.
 
 `launch.hydra_silence` failed once with all its assertions met, because two agents were still there when `mpiexec` had exited. Ten more runs at once did not show that.
 After a failure, an agent leaves when it finds the launcher's socket closed, and the launcher does not wait for it. We infer that the test looked in between.
-The tests under other launchers now give agents 5 s to leave, and then fail for any process that is left.
+The tests under other launchers now give agents 5 s to leave after a failure, and then fail for any process that is left.
 
 ## A busy core among busy cores
 
 `a_rank_leaves_a_busy_core_and_tries_it_again` once waited 60 s in vain, beside the rest of the suite at a load of 90. A rank leaves its core after losing it four times within 50 ms.
 We infer that with several rivals on each core, every loss lasted too long for that. The test means to make one core busy, so `launch.binding` now has the machine to itself. Its limits are unchanged.
+
+## Failures whose output was lost
+
+Seven tests had each failed once at a load of 100 or more. We ran them on two cores, most beside twelve busy loops, of which four had sessions of their own.
+
+| Test | Runs | What we found |
+|---|---|---|
+| `a_forgotten_connection_is_closed…`, 256 KiB short | 120 passed, without the loops | The scene waits for two new TCP sockets, and takes them for its connections. But a lane opens at just that time, as a third socket in 7 of 8 runs. If the lane is among the first two, the next message rightly begins in chunks. The test now runs without lanes, as the other one that counts sockets does. |
+| `congestion.Fatal.cut_too_long` | 2 of 4 failed under ASan, none of 4 without | The job survived its cut of 11.5 s. That is [the stated cost](bugs/starved-agent-kills-job.md) of excusing an agent that has waited a second for a processor; we did not trace the verdict itself. |
+| `only_datagrams_pass`, `a_fenced_machine_is_killed` | 1 of 4 each failed under ASan, none of 4 without | The job was too slow to reach its fault in 60 or 120 s. Whenever it got there, the verdict was right. |
+| `slurm_restarts`, `slurm_pmix`, `slurm_start` | 3 of each passed | Nothing. |
+
+A run of 1,545 release tests at a load of 130 to 215 failed two others. One was [a bug](bugs/old-news-keeps-a-cut-off-keeper-waiting.md).
+In `everything_stopped`, an agent reported one stop of 19.3 s where the test had made two of 9.5 s. So it had no turn in the 0.3 s between them, and they [added up](bugs/faults-with-short-gaps-add-up.md). That test is unchanged.
+
+Linux shares the processors among sessions first. The fault tests' agents are all in ctest's session, so beside busy processes with sessions of their own they get very little.
+A session for each test would change that, but the idle class of the builds beside them counts only within a session, so we have not tried it.

@@ -51,3 +51,7 @@ none of 60 was over. With a core for each of 1,000 [simulated machines](../a-hun
 
 **What failed on the way.** The agent asks for time slices of 0.5 ms, and is mostly preempted in the middle of a turn, so we tried longer ones. The storm's median was 68 and 102 ms in
 two runs with 0.5 ms, 82 and 109 with 3 ms, and 108 and 88 with 10 ms. That is no gain that this host could show.
+
+## On a slow network
+
+During an alltoall at 300 Mbit/s, [one recovery of 76 took 163 ms](../more-connections.md#recoveries-on-a-near-but-slow-network) (K124). It breaks the same promise, but was not traced, and its cause may be the data in flight and not a stall.

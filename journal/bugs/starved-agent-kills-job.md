@@ -30,3 +30,5 @@ stopped or dead agent only after 20 s, and not 11.
 **What failed on the way.** Nothing was tried and dropped.
 
 **Review.** The change was read, and its tests were run. No other kind of starvation was tried.
+
+**Probably the same (K122).** On an overloaded host, a machine that a test had paused for 7 s once reported a stop of 11.3 s. Either the test was 4 s late, or the agent had such an uncounted wait after it. We cannot tell which.
