@@ -133,6 +133,7 @@ class SrunStarter : public Starter {
         retry_at_ = os::now() + kPauseAfterMiss;
         return coordinator.await_keepers_anew();
       }
+      return coordinator.fail_for_good(launchers_failure(cause, {}, kExitLostMachine));
     }
     if (coordinator.attempts() == 0 || coordinator.is_over() || WIFSIGNALED(child.wait_status))
       return coordinator.fail_for_good(launchers_failure(cause));
