@@ -10,7 +10,7 @@ Under `--join` it did so whichever rank aborted, and after `exit(3)` too.
 **Fix.** A program's own failure is final only if no host turns out to be shutting down within 2 s. Every machine whose ranks may have obeyed SIGTERM now waits for that.
 Under `--join`, each keeper holds the news back for that time, and one that is shutting down tells of that instead.
 
-Under `--join` without `--restarts` the machines cannot talk after a failure. So if the abort comes before the agent's SIGTERM, such a job still exits with the program's code.
+[One case remains](early-abort-hides-a-shutdown-under-join.md), without `--restarts`.
 
 **Test.** `tests/launch/signals/test_aborts_in_a_shutdown.py`.
 

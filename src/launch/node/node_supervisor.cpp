@@ -565,8 +565,11 @@ bool NodeSupervisor::is_over() {
     }
   };
   // The next attempt must not be spent on a host whose shutdown has caused this failure.
-  const bool awaits_sigterm =
-      failed_ && interrupted_by_ == 0 && !is_terminating_ && os::now() < sigterm_may_come_until_;
+  // After a failure only the keeper's SIGTERM tells of that, and ours may come first.
+  const bool lacks_keepers_sigterm = interrupted_by_ == SIGTERM && !is_out_of_time_ &&
+                                     launch_.options.has_keepers() && !has_had_relayed_sigterm();
+  const bool awaits_sigterm = failed_ && (interrupted_by_ == 0 || lacks_keepers_sigterm) &&
+                              !is_terminating_ && os::now() < sigterm_may_come_until_;
   if (!countdown_.advance(kill_ranks))
     return running_.empty() && service_->exit_code().has_value() && !awaits_sigterm;
   if (!must_stay_for_neighbours() && !awaits_sigterm) return true;

@@ -2,10 +2,13 @@
 # Each test runs by itself.
 
 import signal
+import time
 
 import network
 import processes
 import ssh_hosts
+from harness import wait_until
+from open_bug import open_bug
 from signals.test_ranks_signalled_first import shut_down_rank_first
 from signals.test_who_asked import RESTART, STOPPABLE
 
@@ -17,6 +20,21 @@ class OverSsh(ssh_hosts.SshTest):
         run = self.spread(*JOB, 0)
         self.assertEqual(shut_down_rank_first(self, [run]), 0, run.err)
         self.assertEqual(run.lines("finished"), ["finished"] * 2)
+
+    def test_the_signal_reaches_the_rank_then_the_agent_and_then_the_keeper(self):
+        run = self.spread(*JOB, 1)
+        rank, agent = run.wait_ready(2)[1]
+        others = set(self.processes_on(1)) - {rank, agent}
+        began = time.monotonic()
+        processes.send_signal([rank], signal.SIGTERM)
+        wait_until(lambda: not rank.is_still_its_own(), "the abort")
+        processes.send_signal([agent], signal.SIGTERM)
+        time.sleep(0.3)
+        processes.send_signal(others, signal.SIGTERM)
+        if time.monotonic() - began > 1.5:
+            self.kill_what_is_left()
+            self.skipTest("this host stalled between the signals")
+        self.assertEqual((run.code, run.lines("finished")), (0, ["finished"] * 2), run.err)
 
 
 class UnderJoin(ssh_hosts.HostsTest):
@@ -57,3 +75,12 @@ class UnderJoin(ssh_hosts.HostsTest):
         runs = self.start_hosts(aborting_rank=0)
         processes.send_signal([runs[1].wait_ready(1)[1][0]], signal.SIGTERM)
         self.assertEqual([(run.code, run.lines("finished")) for run in runs], [(3, [])] * 3)
+
+    @open_bug("early-abort-hides-a-shutdown-under-join", "^3 != 75")
+    def test_without_restarts_such_a_shutdown_gives_75(self):
+        job = ("-n", 2, STOPPABLE, "aborts", 1)
+        runs = [
+            self.start_node(host, 2, 7000, *job, host=network.address(0), under=there)
+            for host, there in enumerate(map(self.network.on, range(2)))
+        ]
+        self.assertEqual(shut_down_rank_first(self, runs), 75)

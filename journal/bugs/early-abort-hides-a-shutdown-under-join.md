@@ -1,0 +1,11 @@
+# Under `--join` without restarts, a shutdown gives the program's exit code if a rank aborts first
+
+**Found by.** An independent tester of restarts. It is left over from [abort-in-a-shutdown-still-not-restarted](abort-in-a-shutdown-still-not-restarted.md).
+
+**How it showed.** A rank answered its host's shutdown with `MPI_Abort` before its agent had the signal. The job exited with the code of the abort and not with 75, so a script would not requeue it.
+
+**Cause.** Without keepers the machines have only their links, on which the first failure is the last word.
+
+**Still open.** No fix has been tried. The agents would have to go on talking after a failure.
+
+**Test.** `test_without_restarts_such_a_shutdown_gives_75` in `tests/launch/signals/test_aborts_in_a_shutdown.py` is expected to fail.
