@@ -107,6 +107,8 @@ Ending Front::run() {
 
 void Front::turn(Time deadline) {
   loop_.run_once(std::min({deadline, streams_due_at_, os::now() + kHeartbeatInterval}));
+  if (!options_.has_local_nodes())
+    sessions_.answer_for_other_hosts_until(coordinator_.end_of_open_leases());
   streams_due_at_ = streams_ ? streams_->advance() : kNever;
   if (!streams_) return;
   if (options_.restarts > 0 && !streams_->can_start_input_again() &&

@@ -90,14 +90,20 @@ void RankSessions::become_sweeper(int lifeline, int name, Duration grace) {
     const Time deadline = deadline_[0];
     if (now >= deadline && std::exchange(swept_for, deadline) != deadline) kill_all();
   }
+  if (answers_for_other_hosts()) orphan_sign_.put_up();  // the search below may be slow
   const Time deadline = std::min(deadline_[0].load(), os::now() + kTimeToNotice + grace);
   if (os::now() < deadline) {
     signal_all(SIGCONT);
     wait_for_ranks(deadline);
   }
   kill_all();
+  for (; answers_for_other_hosts(); std::this_thread::sleep_for(kLookEvery)) orphan_sign_.put_up();
   orphan_sign_.take_down();
   _exit(0);
+}
+
+bool RankSessions::answers_for_other_hosts() const {
+  return os::now() < other_hosts_end_[0].load();
 }
 
 void RankSessions::wait_for_ranks(Time deadline) {
@@ -210,6 +216,8 @@ void RankSessions::tie(const os::FileDescriptor& tether, pid_t owner) {
   if (char nothing = 0; read(tether.get(), &nothing, 1) == 0) kill(std::abs(owner), SIGKILL);
 }
 
-void RankSessions::dismiss_sweeper() const { dismiss_child(sweeper_); }
+void RankSessions::dismiss_sweeper() const {
+  if (!answers_for_other_hosts()) dismiss_child(sweeper_);
+}
 
 }  // namespace sluice::launch

@@ -43,6 +43,9 @@ class RankSessions {
   void kill_all();
   // From then on the sweeper kills every rank, unless a later call comes first.
   void kill_all_at(Time deadline) { deadline_[0] = deadline; }
+  // Ranks on other hosts may run until then, and a frozen host puts up no OrphanSign. So if we end
+  // sooner, the sweeper stays and holds one for them.
+  void answer_for_other_hosts_until(Time end) { other_hosts_end_[0] = end; }
   // The kernel kills `owner`, even a stopped one, when the fuse of this pipe blows, if the rank has
   // inherited such a tether. A group is given as -id. Without a pipe there are no tethers.
   void tether_ranks_to(os::FileDescriptor fuses_pipe) { fuses_pipe_ = std::move(fuses_pipe); }
@@ -55,7 +58,7 @@ class RankSessions {
   bool has_sweeper_had_sigterm() const;
   // A shutdown may reach it last. This blocks.
   void await_sweepers_sigterm(Duration at_most = std::chrono::milliseconds(500)) const;
-  // Last of all, when no rank is left.
+  // Last of all, when no rank is left here.
   void dismiss_sweeper() const;
 
  private:
@@ -66,11 +69,13 @@ class RankSessions {
   };
 
   [[noreturn]] void become_sweeper(int lifeline, int name, Duration grace);
+  bool answers_for_other_hosts() const;
   void wait_for_ranks(Time deadline);
 
   SharedArray<Group> groups_;  // by rank
   std::span<Group> own_ = groups_;
   SharedArray<std::atomic<Time>> deadline_{1};
+  SharedArray<std::atomic<Time>> other_hosts_end_{1};
   OrphanSign orphan_sign_;
   os::FileDescriptor lifeline_;
   os::FileDescriptor fuses_pipe_;

@@ -155,6 +155,16 @@ Time Coordinator::ranks_are_gone_at(const Keeper& keeper) const {
   return keeper.heard_at + lease_term(config_.silence_limit) + kLeaseSlack;
 }
 
+Time Coordinator::end_of_open_leases() const {
+  Time end{};
+  if (config_.restarts == 0 || config_.silence_limit.chosen == SilenceLimit::kOff) return end;
+  for (const Keeper& keeper : keepers_) {
+    if (keeper.state == State::kBusy && !keeper.why_gone)
+      end = std::max(end, ranks_are_gone_at(keeper));
+  }
+  return end;
+}
+
 void Coordinator::fail_for_good(const JobFailure& failure) {
   if (is_over_) return;
   may_restart_ = false;

@@ -1,0 +1,53 @@
+"""A rerun waits for old ranks even if their own host cannot tell of them."""
+# Each test runs by itself.
+
+import signal
+
+import network
+import processes
+import ssh_hosts
+from harness import subject
+from open_bug import open_bug
+
+JOB = ("-n", 1, "--restarts", 1, subject(), "until", "never")
+OVERLAP = "an old rank can run beside the new one"
+
+
+class OverSsh(ssh_hosts.SshTest):
+    HOSTS = 2
+
+    def tearDown(self):
+        self.kill_what_is_left()
+        super().tearDown()
+
+    def start_old_job(self):
+        old = self.start("--hosts", network.address(0), *JOB)
+        return old, old.wait_ready(1)[0][0]
+
+    def assert_rerun_outwaits(self, rank):
+        new = self.start("--hosts", network.address(1), *JOB)
+        processes.wait_until(lambda: new.out or new.process.poll(), 120, "the rerun")
+        new.wait_ready(1)
+        is_left = rank.is_still_its_own() and processes.status(rank)["State"][0] != "Z"
+        self.assertFalse(is_left, OVERLAP)
+
+    def end_front_beside_a_frozen_host(self, number):
+        old, rank = self.start_old_job()
+        self.freeze(0)
+        old.process.send_signal(number)
+        self.assertNotEqual(old.code, 0)
+        self.assert_rerun_outwaits(rank)
+
+    def test_the_host_is_frozen_and_the_front_is_killed(self):
+        self.end_front_beside_a_frozen_host(signal.SIGKILL)
+
+    def test_the_host_is_frozen_and_the_front_is_interrupted(self):
+        self.end_front_beside_a_frozen_host(signal.SIGINT)
+
+    @open_bug("rerun-meets-ranks-that-nobody-tells-of", OVERLAP)
+    def test_the_host_is_frozen_and_the_fronts_host_loses_power(self):
+        _, rank = self.start_old_job()
+        here = set(self.processes()) - self.freeze(0)
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            processes.send_signal(here, number)
+        self.assert_rerun_outwaits(rank)
