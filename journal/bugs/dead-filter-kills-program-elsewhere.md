@@ -15,7 +15,17 @@ also [after `_exit(0)`](all-ranks-vanish-with-0.md).
 **Still open** with `--library system`. The launcher could open a reading end of the pipe when it gets the signal, but the program may print before that. Holding one all the time would
 block a program for ever whose filter has failed. To let go when the filter ends would still take in, without SIGPIPE, what is printed until then, and so turn an error into a silent loss. Starting the ranks with SIGPIPE ignored would change every pipeline in their scripts.
 The job then fails with the code of SIGPIPE, as it does under MPICH's own launcher. The guard could only be brought into such a program by `LD_PRELOAD`, which would put code of ours into every command of the job,
-in the one mode that is meant to have none. None of these was built, and we know no other way.
+in the one mode that is meant to have none.
+
+The held reading end was then tried, by a prototype outside the launcher, on a program that handles SIGUSR1. It saves the checkpoint, but each form spoils another job:
+
+| The filter | Today | With the pipe held | Also failing if text is left in it |
+|---|---|---|---|
+| dies of the signal | 141, nothing saved | **0**, saved | 141, saved |
+| fails on a full disk | 141 | **0** | 141 |
+| takes one line of two and leaves | 0 | 0 | **141** |
+
+The last two rows leave the same thing to see, a pipe with text and no other reader. Only the program's own write can tell whether the text came before the filter left.
 
 **Test.** `test_a_program_outlives_its_filter_under_another_launcher` and `test_and_a_program_that_leaves_at_once_cannot_hide_the_loss`, in `tests/launch/signals/test_wrapped_signals.py`. There,
 `test_a_program_on_the_systems_mpich_outlives_its_filter` is expected to fail.

@@ -22,4 +22,4 @@ Expected to fail, in `tests/launch/under_slurm/test_slurm_open_bugs.py`:
 unread. Every line arrived, the input was left whole, and `sluice run` took 272 MB.
 
 **Since `bd9037a`.** [The front](../launcher-one-front.md) makes no further steps, so that fix and its cost are gone. A caller that writes all its input first still waits for ever if rank 0 prints
-300 MB before it reads. It would on a plain pipe too. No fix has been tried for that.
+300 MB before it reads. It would on a plain pipe too. No fix is possible in bounded memory: whatever Sluice holds, a rank 0 that prints more before it reads must wait, as the manual says of a slow reader.
