@@ -34,16 +34,6 @@ void add(HostList& list, const std::string& name, const std::string& slots) {
   list.append({name, count});
 }
 
-// A scheduler's list says what the job has, and not where each rank belongs.
-HostList with_each_host_once(HostList list) {
-  for (const HostList::Host& entry : std::exchange(list.hosts, {})) {
-    auto host = std::ranges::find(list.hosts, entry.name, &HostList::Host::name);
-    if (host == list.hosts.end()) host = list.hosts.insert(host, {entry.name});
-    host->slots = sum_of_slots(host->slots, entry.slots);
-  }
-  return list;
-}
-
 // Takes ":SLOTS" off the name. An IPv6 address needs brackets to have that.
 std::optional<std::string> take_slots_from(std::string& name) {
   std::optional<std::string> slots;
@@ -116,6 +106,15 @@ std::string value_of(const char* variable) {
 }
 
 }  // namespace
+
+HostList with_each_host_once(HostList list) {
+  for (const HostList::Host& entry : std::exchange(list.hosts, {})) {
+    auto host = std::ranges::find(list.hosts, entry.name, &HostList::Host::name);
+    if (host == list.hosts.end()) host = list.hosts.insert(host, {entry.name});
+    host->slots = sum_of_slots(host->slots, entry.slots);
+  }
+  return list;
+}
 
 HostList HostList::from_option(const std::string& option, const std::string& entries_with_commas) {
   std::istringstream text(entries_with_commas);

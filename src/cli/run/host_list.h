@@ -33,4 +33,7 @@ struct HostList {
   std::vector<Host> hosts;  // a name may come again after another
 };
 
+// For a list that says what the job has, as a scheduler's does, and not where each rank belongs.
+HostList with_each_host_once(HostList list);
+
 }  // namespace sluice::cli

@@ -86,7 +86,10 @@ Spreading::Spreading(std::optional<HostList> hosts, int spares,
     spare_hosts_.push_back(spare.name);
   }
   hosts_->hosts.resize(machines_);
-  for (HostList::Host& host : hosts_->hosts) host.slots = ranks_per_machine.value_or(host.slots);
+  if (!ranks_per_machine) return;
+  hosts_ = with_each_host_once(*hosts_);
+  machines_ = static_cast<int>(hosts_->hosts.size());
+  for (HostList::Host& host : hosts_->hosts) host.slots = *ranks_per_machine;
 }
 
 int Spreading::default_ranks() const {

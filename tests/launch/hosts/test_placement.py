@@ -53,6 +53,11 @@ class OverSsh(ssh_hosts.SshTest):
             self.start("-n", 3, "--hosts", f"{A},{B},{A}", *TELL), "host0", "host1", "host0"
         )
 
+    def test_ppn_counts_a_host_that_is_named_again_once(self):
+        line = (MPIEXEC, "-ppn", 2, "-hosts", f"{A},{B},{A},{B}")
+        self.assert_places(self.start_command(*line, *TELL), "host0", "host0", "host1", "host1")
+        self.assert_refused(self.start_command(*line, "-n", 8, *TELL), "2 machines cannot hold 8")
+
     def test_the_ranks_of_a_host_that_is_named_again_know_of_each_other(self):
         hosts = ("--hosts", f"{A},{B}:2,{A},{B}")
         run = self.start("-n", 5, *hosts, "--label", "sh", "-c",
