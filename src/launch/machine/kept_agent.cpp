@@ -38,6 +38,7 @@ class KeptAgent {
     launch.console.speak_through(
         [this](const std::string& lines) { line_.send(Word::kLines, lines); });
     grace_without_keeper_ = setup.grace;
+    orphan_sign_.emplace(launch.options);
     NodeSupervisor& supervisor =
         supervisor_.emplace(launch, std::move(setup), loop_, [this](const JobFailure& failure) {
           tell_of_stop();
@@ -69,6 +70,7 @@ class KeptAgent {
 
   void finish() {
     supervisor_.reset();
+    orphan_sign_.reset();
     while (is_open_ && !connection_.was_greeted()) loop_.run_once(kNever);
     connection_.hang_up();
     while (is_open_) loop_.run_once(kNever);
@@ -93,6 +95,7 @@ class KeptAgent {
   void on_closed() {
     is_open_ = false;
     if (!supervisor_) return;
+    orphan_sign_->put_up();  // the sweeper wakes only when we are gone too
     supervisor_->kill_ranks_within(grace_without_keeper_);
     supervisor_->fail(fmt::format("the keeper of machine {} has died", self_), kExitFailure,
                       Blame::on_machine(self_));
@@ -104,6 +107,7 @@ class KeptAgent {
   Line line_;
   Duration grace_without_keeper_{};
   bool is_open_ = true;
+  std::optional<OrphanSign> orphan_sign_;
   std::optional<NodeSupervisor> supervisor_;
 };
 

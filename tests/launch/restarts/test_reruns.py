@@ -6,11 +6,15 @@ import signal
 import network
 import processes
 import ssh_hosts
-from harness import subject
+from harness import LaunchTest, subject
 from open_bug import open_bug
 
 JOB = ("-n", 1, "--restarts", 1, subject(), "until", "never")
 OVERLAP = "an old rank can run beside the new one"
+
+
+def is_alive(rank):
+    return rank.is_still_its_own() and processes.status(rank).get("State", "Z")[0] != "Z"
 
 
 class OverSsh(ssh_hosts.SshTest):
@@ -28,8 +32,7 @@ class OverSsh(ssh_hosts.SshTest):
         new = self.start("--hosts", network.address(1), *JOB)
         processes.wait_until(lambda: new.out or new.process.poll(), 120, "the rerun")
         new.wait_ready(1)
-        is_left = rank.is_still_its_own() and processes.status(rank)["State"][0] != "Z"
-        self.assertFalse(is_left, OVERLAP)
+        self.assertFalse(is_alive(rank), OVERLAP)
 
     def end_front_beside_a_frozen_host(self, number):
         old, rank = self.start_old_job()
@@ -51,3 +54,19 @@ class OverSsh(ssh_hosts.SshTest):
         for number in signal.SIGSTOP, signal.SIGKILL:
             processes.send_signal(here, number)
         self.assert_rerun_outwaits(rank)
+
+
+class UnderJoin(LaunchTest):
+    def tearDown(self):
+        self.kill_what_is_left()
+        super().tearDown()
+
+    def test_sluice_run_is_killed_and_its_agent_lives_on(self):
+        job = ("-n", 2, "--restarts", 1, "--grace", 5, subject(), "stubborn")
+        old = self.start_nodes(2, *job)
+        ranks = [run.wait_ready(1)[node][0] for node, run in enumerate(old)]
+        for run in old:
+            run.process.kill()
+            run.process.wait()
+        self.start_nodes(2, *job)[0].wait_ready(1)
+        self.assertFalse(any(map(is_alive, ranks)), OVERLAP)
