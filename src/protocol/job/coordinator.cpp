@@ -200,7 +200,8 @@ void Coordinator::note_failure(const JobFailure& failure) {
   failed_at_ = last_awake_;
   was_away_.clear();
   for (const Keeper& keeper : keepers_)
-    was_away_.push_back(keeper.away_at + config_.silence_limit.deadline() >= last_awake_);
+    was_away_.push_back(
+        may_be_the_fatal_absence(keeper.away_at, last_awake_, config_.silence_limit));
   port_.raise_alarm(failure);
 }
 

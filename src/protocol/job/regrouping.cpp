@@ -313,7 +313,8 @@ NodeId Regrouping::find_suspect() const {
     // says nothing about that cut.
     const bool is_still_away =
         is_away(peer, last_awake_) && peer.heard_at + limit.deadline() + limit.chosen >= failed_at_;
-    was_away.push_back(is_still_away || peer.away_at + limit.deadline() >= quiet_since_);
+    was_away.push_back(is_still_away ||
+                       may_be_the_fatal_absence(peer.away_at, quiet_since_, limit));
   }
   return machine_to_blame(own_.outcome, plan_.roster, was_away);
 }

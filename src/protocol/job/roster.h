@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/common/liveness.h"
 #include "protocol/job/outcome.h"
 
 namespace sluice {
@@ -20,6 +21,12 @@ struct Loss {
 
 inline bool was_ever_lost(KeeperId keeper, const std::vector<Loss>& losses) {
   return std::ranges::count(losses, keeper, &Loss::keeper) > 0;
+}
+
+// A fatal silence begins at least the limit before its failure. An absence that was over by then
+// belongs to an earlier, harmless fault.
+inline bool may_be_the_fatal_absence(Time ended_at, Time failed_at, SilenceLimit limit) {
+  return ended_at + limit.chosen >= failed_at;
 }
 
 // For a failure that is laid to a machine, when all machines are back. After a cut each side has

@@ -254,6 +254,25 @@ TEST(Regrouping, AMachineThatWasCutOffBlamesItselfAlthoughItsSparesAreNotBackYet
   EXPECT_EQ(keeper.plan().losses[0].machine, 0);
 }
 
+TEST(Regrouping, AnEarlierShortCutDoesNotHideWhoWasCutOff) {
+  IdlePort port;
+  const Time start = Time{} + 1h;
+  Regrouping keeper({.machines = 3, .spares = 1, .restarts = 1, .grace = 10s}, port, start);
+  keeper.set_card("card");
+  for (seconds age = 0s; keeper.plan().attempt < 1 && age < 100s; ++age) {
+    if (age == 33s)
+      keeper.on_ended(Outcome::of({.declared_by = 1, .blame = Blame::on_machine(0)}), start + age);
+    Standing echo = keeper.standing();
+    for (echo.keeper = 1; echo.keeper < 4; ++echo.keeper) {
+      if ((age > 5s && age < 16s) || (echo.keeper == 1 && age > 20s && age < 34s)) continue;
+      keeper.on_heard(echo, nullptr, start + age);
+    }
+    keeper.advance(start + age);
+  }
+  ASSERT_EQ(keeper.plan().losses.size(), 1u);
+  EXPECT_EQ(keeper.plan().losses[0].machine, 1);
+}
+
 // Keeper 0 of three machines and two spares. The others repeat what it says, and machine 2 is lost.
 TEST(Regrouping, WaitsForAMachineThatPausesAsTheRestartIsDue) {
   IdlePort port;
