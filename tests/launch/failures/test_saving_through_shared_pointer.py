@@ -1,11 +1,14 @@
 """A survivor of a failed job can save what it has with any blocking independent call."""
 
 import subprocess
+import unittest
 
 from harness import PROGRAMS, LaunchTest
+from job_test import SANITIZED
 
 
 class SharedPointer(LaunchTest):
+    @unittest.skipIf(SANITIZED, "a sanitized library cannot be loaded by a program that is not")
     def test_a_survivor_saves_through_the_shared_pointer(self):
         program = self.directory / "program"
         source = PROGRAMS / "save_after_failure.c"

@@ -2,12 +2,14 @@
 
 import json
 import subprocess
+import unittest
 
 from harness import PROGRAMS, LaunchTest
-from job_test import BUILD
+from job_test import BUILD, SANITIZED
 
 
 class LostConnections(LaunchTest):
+    @unittest.skipIf(SANITIZED, "a sanitized library cannot be loaded by a program that is not")
     def test_a_job_with_no_fault_loses_no_connection(self):
         program = self.directory / "results"
         source = PROGRAMS / "results_to_collector.c"
