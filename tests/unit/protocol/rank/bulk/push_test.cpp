@@ -193,6 +193,27 @@ TEST_F(Pushes, AConnectionThatIsResetUnderAPushCountsAsLost) {
   EXPECT_EQ(pair.ranks[0].endpoint.counters().least_connections_lost(), 1U);
 }
 
+TEST(IdleConnection, IsNotLostIfAMessageCrossesItsCloseAtEitherEnd) {
+  BulkLimits limits = kLimits;
+  limits.most_connections = limits.most_distant_connections = 1;
+  for (const RankId closer : {0, 1}) {
+    ConnectedPair pair(limits);
+    Message first(pair, 3 * kFrame), second(pair, 3 * kFrame);
+    first.start_receive().start_send();
+    pair.run();
+    pair.now += limits.idle_lifetime;
+    pair.ranks[closer].pump();
+    ConnectedPair::Connection& connection = pair.connections.at(1);
+    ASSERT_TRUE(connection.is_reset);
+    std::swap(connection.from[closer].arrived, connection.from[closer].in_flight);
+    second.start_receive().start_send();
+    pair.pass_packets();
+    pair.run();
+    EXPECT_TRUE(second.has_succeeded());
+    EXPECT_EQ(pair.ranks[1 - closer].endpoint.counters().least_connections_lost(), 0U) << closer;
+  }
+}
+
 TEST_F(Pushes, ALossThatBothEndsSeeCountsOnce) {
   const Message& message = add(3 * kFrame).start_receive().start_send();
   pair.pass_bytes(2 * kFrame);
