@@ -30,18 +30,6 @@ bool starts_ranks_here(const RunOptions& options) {
   return !options.has_front() || options.has_local_nodes();
 }
 
-// Output that has our own lines in it is a log, which tells its reader of the restart. Any other
-// would pass for that of a single run, so there the exit code must tell.
-void tell_of_repeat(Ending& ending, Console& console) {
-  const bool is_log = output_and_error_are_one_file();
-  const std::string line = fmt::format("{}{}", kOutputWasRepeated, is_log ? "" : kCureForRepeat);
-  do_last_errand(ending,
-                 [&console, line] { console.print(STDERR_FILENO, "sluice: " + line + "\n"); });
-  if (is_log) return;
-  ending.exit_code = kExitFailure;
-  ending.cause = line;
-}
-
 using Body = std::function<Ending(const RunOptions&, Console&, RankSessions&)>;
 
 [[noreturn]] void run_with_console(const RunOptions& options, const Body& run,
@@ -71,7 +59,13 @@ using Body = std::function<Ending(const RunOptions&, Console&, RankSessions&)>;
     ending.exit_code = kExitFailure;
     ending.cause = kOutputWasLost;
   }
-  if (ending.exit_code == 0 && console.has_repeated_output()) tell_of_repeat(ending, console);
+  if (ending.exit_code == 0 && console.has_repeated_output()) {
+    do_last_errand(ending, [&console] {
+      console.print(STDERR_FILENO, fmt::format("sluice: {}\n", kOutputWasRepeated));
+    });
+    ending.exit_code = kExitFailure;
+    ending.cause = kOutputWasRepeated;
+  }
   // Of other losses the forwarder has told. This line would get stuck behind the same reader.
   if (!output_is_whole && has_grace_run_out && !output_and_error_are_one_file()) {
     do_last_errand(ending, [&console] {

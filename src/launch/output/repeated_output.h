@@ -2,7 +2,7 @@
 //
 // A restart gets the whole input again, so a filter prints its first results again. But a program
 // that resumes may print the very same lines as new results. So nothing is dropped, and a job whose
-// last attempt has printed again every line of the earlier ones is told of. The output of the
+// last attempt has printed again every line of the earlier ones is no success. The output of the
 // input's reader is also judged by itself, so that other ranks' lines cannot excuse it.
 #pragma once
 
@@ -15,9 +15,8 @@ namespace sluice::launch {
 
 inline constexpr const char* kOutputWasRepeated =
     "the ranks have finished, but after the restart they read their input again and printed all of "
-    "their earlier output again, so it may hold results twice";
-inline constexpr const char* kCureForRepeat =
-    "; if it is a log, add 2>&1, and else have the program open its output file itself";
+    "their earlier output again, so it may hold results twice; if that does no harm, have "
+    "rank 0 print SLUICE_ATTEMPT, and else have it open its output file itself";
 
 // Lives in shared memory, for all forwarders. It keeps a sample of the lines, in any order.
 class RepeatedOutput {

@@ -94,14 +94,14 @@ class OnOneHost(LaunchTest):
             self.assertEqual((run.code, REPEATED in run.err), (code, code == 1), second)
             self.assertEqual(self.seen(), "18000002\n")
 
-    def test_a_log_that_has_our_lines_in_it_may_repeat_its_banner(self):
-        script = f"read deck; echo banner; {FIRST_DIES}; echo 42"
+    def test_a_repeat_among_our_own_lines_is_no_success(self):
+        script = f"read record; echo 9; {FIRST_DIES}; echo 16"
         for rest in "> seen 2>&1", "> >(cat > seen) 2>&1":
             for run in self.in_each_form(script, f"< in {rest}"):
-                self.assertEqual(run.code, 0, self.seen())
+                self.assertEqual(run.code, 1, self.seen())
                 lines = self.seen().splitlines()
                 printed = [line for line in lines if not line.startswith("sluice: ")]
-                self.assertEqual(printed, ["banner", "banner", "42"])
+                self.assertEqual(printed, ["9", "9", "16"])
                 self.assertIn(REPEATED, lines[-1])
 
     def test_the_log_of_a_program_that_resumes_keeps_all_attempts(self):
