@@ -10,4 +10,4 @@
 
 **Test.** `test_a_script_that_is_named_ssh_gets_the_host_first` in `tests/launch/hosts/test_users_wishes.py`.
 
-**Cost.** None.
+**Cost.** Such a script [must not ask for a terminal](ssh-wrapper-shows-the-secret-again.md).

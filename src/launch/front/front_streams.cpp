@@ -65,7 +65,7 @@ void FrontStreams::pass_on_messages() {
   while (const std::size_t length = unfinished_message_.find('\n') + 1) {
     const std::string line = unfinished_message_.substr(0, length);
     unfinished_message_.erase(0, length);
-    if (!is_noise_of_srun(line)) lines += line;
+    if (!is_noise_of_srun(line) && !is_echo_of_invitation(line)) lines += line;
   }
   if (!lines.empty()) console_.quote(lines);
 }

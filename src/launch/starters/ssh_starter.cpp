@@ -178,13 +178,18 @@ std::unique_ptr<Starter> start_by_ssh(const RunOptions& options, Invitation invi
   return std::make_unique<SshStarter>(options, std::move(invitation), messages);
 }
 
+bool is_echo_of_invitation(std::string_view line) {
+  return line.find(R"("secret":)") != std::string_view::npos;
+}
+
 Invitation invitation_from_ssh() try {
   std::string line;
   if (isatty(STDIN_FILENO) == 0) std::getline(std::cin, line);
   return Message::parse(line).get<Invitation>();
 } catch (const Message::exception&) {
   refuse_usage(
-      "`sluice run` starts `sluice keeper` by itself, and SLUICE_SSH must pass its input on; see "
+      "`sluice run` starts `sluice keeper` by itself, and SLUICE_SSH must pass its input on, "
+      "without a terminal; see "
       "sluice --help");
 }
 

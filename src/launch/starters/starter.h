@@ -40,6 +40,8 @@ std::unique_ptr<Starter> start_by_ssh(const RunOptions& options, Invitation invi
                                       int messages);
 // Whether a line of those means nothing to the user.
 bool is_noise_of_srun(std::string_view line);
+// A login that insists on a terminal prints it, secret and all.
+bool is_echo_of_invitation(std::string_view line);
 
 // For `sluice keeper`. The first also gets back the variables and descriptors that could not pass
 // through srun. The second throws LaunchError.

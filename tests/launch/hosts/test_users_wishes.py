@@ -39,3 +39,10 @@ class OverSsh(ssh_hosts.SshTest):
         script.chmod(0o755)
         run = self.start_command(MPIEXEC, "-H", HOST, "true", env={"SLUICE_SSH": str(script)})
         self.assert_succeeds(run)
+
+    def test_a_script_that_insists_on_a_terminal_does_not_show_the_secret(self):
+        login = f"{self.ssh_home}/ssh -tt"
+        run = self.start_command(MPIEXEC, "-H", HOST, "true", env={"SLUICE_SSH": login})
+        self.assertEqual(run.code, 1)
+        self.assertIn("without a terminal", run.err)
+        self.assertNotIn("secret", run.out + run.err)
