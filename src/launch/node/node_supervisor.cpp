@@ -244,7 +244,8 @@ void NodeSupervisor::tell_of_exit(RankId rank, int wait_status) {
   const bool may_be_the_cause =
       !first || first->declared_by == self_ || first->blame.kind == Blame::Kind::kJob;
   if (may_be_the_cause && may_have_obeyed_a_shutdown() &&
-      (WIFEXITED(wait_status) || WTERMSIG(wait_status) == SIGTERM))
+      (WIFEXITED(wait_status) || WTERMSIG(wait_status) == SIGTERM ||
+       WTERMSIG(wait_status) == SIGABRT))
     sigterm_may_come_until_ = os::now() + kSignalSpread;
   if (!is_terminating_) return service_->on_rank_exited(rank, wait_status);
   const bool has_died_of_it =

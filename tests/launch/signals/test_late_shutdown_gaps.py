@@ -46,6 +46,11 @@ class OverSsh(ssh_hosts.SshTest):
     def test_an_abort_that_obeys_a_shutdown_is_a_loss(self):
         self.assert_counts_as_a_shutdown(ABORTING_PROGRAM)
 
+    @unittest.skipIf(SANITIZED, "Python cannot load a sanitized library")
+    def test_a_sigabrt_that_answers_a_shutdown_is_a_loss(self):
+        program = ABORTING_PROGRAM.replace("mpi.MPI_Abort(WORLD, 3)", "os.abort()")
+        self.assert_counts_as_a_shutdown(program)
+
     def signal_after_the_scripts(self, pause_between, pause_after):
         run = self.spread("-n", 2, "sh", "-c", TRAPS)
         ranks = run.wait_ready(2)
