@@ -48,7 +48,7 @@ inspect() {
   work=$work LC_ALL=C awk -v version="${version%%.*}" -v stays_in_line="$stays_in_line" \
     -f "$here/parse_tree.awk" -f "$here/inspect.awk" -f "$here/values.awk" -f "$here/procedures.awk" \
     -f "$here/pointers.awk" -f "$here/ranks.awk" -f "$here/options.awk" -f "$here/chains.awk" \
-    -f "$here/pairs.awk" "$here/calls.txt" - <"$work/listing" >"$work/complaints" || exit
+    -f "$here/addresses.awk" -f "$here/pairs.awk" "$here/calls.txt" - <"$work/listing" >"$work/complaints" || exit
 }
 
 wishes() { grep -qx -e "$1" "$work/wishes"; }

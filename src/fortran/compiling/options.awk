@@ -18,9 +18,7 @@ $1 ~ /^atmp\.[0-9]+\.data$/ && ($NF in has_varying_size || is_too_long_to_copy(b
   copy_needs[before($1, ".data"), ON_STACK] = 1
 }
 $2 == "=" && match($1, /^[A-Za-z_]+\.[0-9]+/) { note_need(substr($0, index($0, "=")), substr($1, 1, RLENGTH), copy_needs) }
-callee != "" {
-  note_need(call_text, plain_name(callee), callee_needs)
-}
+{ for (nth = 1; select_call(nth); nth++) note_need(call_text, plain_name(callee), callee_needs) }
 
 # gfortran's library packs some arrays wrongly that are right in line. f951.sh counts them.
 $3 == "_gfortran_internal_pack" && ($1 in fault || array_of($1) in is_polymorphic || /_data\)|__tmp_(type|class)_/) {

@@ -89,18 +89,15 @@ function trace(kind, name, through, place,    is_global, origin) {
   implies(has_gaps_as(kind, origin), has_gaps_as(kind, name))
 }
 
-callee != "" {
-  first_call = call_text
-  for (rest = first_call; (call = callee_of(rest)) != ""; rest = substr(call_text, length(call) + 2)) {
-    if (without_underscores(call) in rows) continue
+{
+  for (nth = 1; select_call(nth); nth++) {
+    if (without_underscores(callee) in rows) continue
     for (place = split_arguments(call_text, arguments); place > 0; place--) {
       name = arguments[place]
-      sub(/\).*/, "", name)
       if (sub(/^&/, "", name)) is_passed[name] = gives_target[name] = 1
-      note_origin(array_of(name), call, place)
+      note_origin(array_of(name), callee, place)
     }
   }
-  call_text = first_call
 }
 
 END {

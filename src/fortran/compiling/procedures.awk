@@ -1,17 +1,38 @@
 # Follows buffers through the program's own procedures.
 
-# The procedure that this line calls, unless that is the compiler's own. It leaves the call in `call_text`.
-function callee_of(line,    name) {
+# Cuts off what follows the call with which a text begins.
+function first_call_in(text,    end, depth) {
+  while (match(substr(text, end + 1), /[()]/)) {
+    end += RSTART
+    if (!(depth += substr(text, end, 1) == "(" ? 1 : -1)) break
+  }
+  return substr(text, 1, end) ";"
+}
+
+# Counts this line's calls, except of the compiler's own procedures, and leaves them in `callees` and `call_texts`.
+function list_calls(line,    name, text, count) {
   gsub(/"([^"\\]|\\.)*"/, "", line)
   while (match(line, /[A-Za-z_][A-Za-z0-9_$.]* \(/)) {
     name = substr(line, RSTART, RLENGTH - 2)
-    call_text = substr(line, RSTART)
+    text = substr(line, RSTART)
     line = substr(line, RSTART + RLENGTH)
-    if (name !~ /^(if|while|switch|return|void|restrict|(m|c|re)alloc|free|mem(cpy|move|set|cmp))$/ &&
-        name !~ /^(_gfortran_|__builtin_|omp_)|^c?(a?(sin|cos|tan)h?|atan2|sqrt|exp|log|log10|pow|abs)[fl]?$/) return name
+    if (name ~ /^(if|while|switch|return|void|restrict|(m|c|re)alloc|free|mem(cpy|move|set|cmp))$/ ||
+        name ~ /^(_gfortran_|__builtin_|omp_)|^c?(a?(sin|cos|tan)h?|atan2|sqrt|exp|log|log10|pow|abs)[fl]?$/) continue
+    callees[++count] = name
+    call_texts[count] = first_call_in(text)
   }
-  return ""
+  return count + 0
 }
+
+# Sets `callee` and `call_text` to one of this line's calls, if it has so many.
+function select_call(number) {
+  if (number > call_count) return 0
+  callee = callees[number]
+  call_text = call_texts[number]
+  return 1
+}
+
+function names_internal_procedure(name) { return name ~ /^[a-z].*\.[0-9]+$/ }
 
 function plain_name(name) {
   sub(/^__.*_MOD_/, "", name)
@@ -32,31 +53,11 @@ function note_dummies(header,    names, place) {
   }
 }
 
-# Such as &(*d.0)[4] becomes &d.0[4], so that split_arguments() keeps the name.
-function without_dereferences(text) {
-  while (match(text, /\(\*[a-z][a-z0-9_$.]*\)/)) {
-    text = substr(text, 1, RSTART - 1) substr(text, RSTART + 2, RLENGTH - 3) substr(text, RSTART + RLENGTH)
-  }
-  return text
-}
-
-# The place of the dummy argument in which an address lies, or 0.
-function dummy_of(address) {
-  address = array_of(variable_of(address))
-  if (address in data_of) address = variable_of(data_of[address])
-  sub(/\.0$/, "", address)
-  return address in dummy_place ? dummy_place[address] : 0
-}
-
-{ callee = /^ / && $1 !~ /^(static|extern|typedef|#pragma)$/ ? callee_of($0) : "" }
+{ call_count = /^ / && $1 !~ /^(static|extern|typedef|#pragma)$/ ? list_calls($0) : 0 }
 /^[a-z]/ && / \(/ { note_dummies($0); definitions[procedure]++ }
-$1 ~ /^(parm|desc)\.[0-9]+\.data$/ && $2 == "=" {
-  split_arguments("(" without_dereferences(substr($0, index($0, "=") + 1)), parts)
-  data_of[before($1, ".data")] = before(parts[1], ";")
-}
 /^ *(static )?struct array[0-9]+_[a-z0-9_$]+ [^ ]+;$/ { is_of_derived_type[before($NF, ";")] = 1 }
 
-callee != "" { calls[plain_name(procedure), plain_name(callee)] = 1 }
+{ for (nth = 1; select_call(nth); nth++) calls[plain_name(procedure), plain_name(callee)] = 1 }
 
 # Adds to a set of procedures all that call one of them, directly or not.
 function add_callers(set,    has_grown, key, pair) {
@@ -82,6 +83,13 @@ function suspect_argument(why, place) {
   suspect(why, complaint(plain_name(callee), place, substr(why, index(why, " is a ") + 4)))
 }
 
+# An internal procedure has no number yet where another one of its host calls it.
+function is_sibling(name) {
+  if (name ~ /^_|_$/) return 0
+  wish("tree")
+  return name in host_of && procedure in host_of && host_of[name] == host_of[procedure] && !(name in label_of)
+}
+
 # Empty for MPI's calls, and if the code does not show which procedure runs. A binding counts as the
 # one procedure that this source knows for it.
 function linked_name_of_callee(    name) {
@@ -90,10 +98,10 @@ function linked_name_of_callee(    name) {
     return callee in bound_to ? bound_to[callee] : ""
   }
   if ((name = without_underscores(callee)) in rows || callee ~ /\.[^0-9]|^_[a-z]|^D\./ || callee in dummy_place) return ""
-  return sub(/\.[0-9]+$/, "", name) ? "internal " name : name
+  return sub(/\.[0-9]+$/, "", name) || is_sibling(callee) ? "internal " name : name
 }
 
-callee != "" {
+function note_copies_passed(    place, name, linked_name) {
   for (place = split_arguments(call_text, arguments); place > 0; place--) {
     name = variable_of(arguments[place])
     if (!is_a_copy[name] && !(name in is_of_derived_type) || (linked_name = linked_name_of_callee()) == "") continue
@@ -104,6 +112,7 @@ callee != "" {
     if (name in is_of_derived_type && arguments[place] ~ /^&/) suspect_argument(whole_elements(linked_name, place), place)
   }
 }
+{ for (nth = 1; select_call(nth); nth++) note_copies_passed() }
 
 # ---- Procedures that return while MPI still uses an argument. Only a plain case counts: nothing in
 # the procedure may complete the request, and no call there could do with a copy.
@@ -113,51 +122,81 @@ function may_complete(name) {
   return !(name in definitions) || name in calls_one_that_may
 }
 
-function note_use_of_requests(    place) {
+function may_use_a_request(line,    place) {
   for (place in request_for) {
-    if (request_for[place] == "" || $0 ~ "[^a-z0-9_]" request_for[place] "[^a-z0-9_]" && !/_gfortran_/) is_request_known = 1
+    if (request_for[place] == "" || line ~ "[^a-z0-9_]" request_for[place] "[^a-z0-9_]" && line !~ /_gfortran_/) return 1
   }
+  return 0
 }
 
-(call = without_underscores(callee)) in rows {
+# The dummy argument that holds a request, or nothing if other procedures may know that variable.
+function holder_of_request(address,    name) {
+  name = variable_at(address)
+  if (name in has_another_name) return ""
+  sub(/\.0$/, "", name)
+  return name in dummy_place && !(dummy_place[name] in may_be_pointer_dummy) ? name : ""
+}
+
+function note_call_of_mpi(call,    fields, row, last, field, place) {
   if (may_complete(call)) {
     has_waited = 1
-    note_use_of_requests()
-    if (is_request_known) completes_requests = 1
+    if (is_request_known || may_use_a_request($0)) completes_requests = 1
   }
   if (call ~ /mpi_start/) split("", sees_request)
   fields = split(rows[call], row, " ")
-  last = split_arguments(without_dereferences(call_text), arguments)
+  last = split_addresses(call_text, arguments)
   for (field = 3; field <= fields; field++) {
-    if (!(place = dummy_of(arguments[row[field] + 0]))) continue
+    if (!(place = dummy_of(arguments[row[field] + 0], takes_no_descriptors(call)))) continue
     if (row[2] == "uses") {
       suits_a_copy[place] = 1
+      continue
+    }
+    if (row[2] == "copies" && field == 3) {
+      harmful_size[place] = "long "
+      if (stays_within(call, row[field] + 0, most_copied_bytes)) continue
+    }
+    if (has_waited) completes_requests = 1  # as a loop's next round may
+    request_for[place] = row[2] == "holds" ? "" : holder_of_request(arguments[last - 1])
+    calls_that_may_come_last = calls_before_jump
+  }
+}
+
+# Procedures that are not internal know a request that is a dummy argument only once a statement has used it.
+function may_reach_request(name, text,    place) {
+  for (place in request_for) if (names_internal_procedure(name) || may_use_a_request(text)) is_request_known = 1
+  return is_request_known
+}
+
+!(without_underscores($1) in rows) && may_use_a_request($0) { is_request_known = 1 }
+{
+  for (nth = 1; select_call(nth); nth++) {
+    if (without_underscores(callee) in rows) {
+      note_call_of_mpi(without_underscores(callee))
     } else {
-      if (has_waited) completes_requests = 1  # as a loop's next round may
-      if (row[2] == "copies" && field == 3) harmful_size[place] = "long "
-      request_for[place] = row[2] != "holds" && dummy_of(arguments[last - 1]) ? variable_of(arguments[last - 1]) : ""
-      if (request_for[place] in has_another_name) is_request_known = 1
+      own_calls[++own_call_count] = call_text
+      if (may_reach_request(callee, call_text)) sees_request[plain_name(callee)] = 1
     }
   }
 }
+# A call above a request may complete it too, in a loop's next round or the procedure's next call.
+# That helps only if a jump may then keep the request from being started again.
+$1 ~ /^(if|else|goto|switch|return;?)$/ { calls_before_jump = own_call_count }
+
 # An associate name or a pointer takes a variable's address.
-callee == "" && $2 == "=" && (NF == 3 || /&|\*( restrict)?\) /) {
-  for (at = split($NF, names, /[^a-z0-9_$.]+/); at > 0; at--) if (names[at] != "") has_another_name[names[at]] = 1
-}
-# Procedures that are not internal know a request that is a dummy argument only once a statement has used it.
-!(call in rows) {
-  note_use_of_requests()
-  for (place in request_for) if (callee ~ /^[a-z].*\.[0-9]+$/) is_request_known = 1
-  if (callee != "" && is_request_known) sees_request[plain_name(callee)] = 1
+!call_count && $2 == "=" && (NF == 3 || /&|\*( restrict)?\) /) {
+  for (at = split(assigned_address(), names, /[^a-z0-9_$.]+/); at > 0; at--) has_another_name[names[at]] = 1
 }
 
 /^}/ {
+  for (at = 1; at <= calls_that_may_come_last; at++) {
+    if (may_reach_request(name = before(own_calls[at], " ("), own_calls[at])) sees_request[plain_name(name)] = 1
+  }
   for (place in request_for) {
     if (!completes_requests && !(place in suits_a_copy)) is_kept[procedure, place] = harmful_size[place]
   }
   for (name in sees_request) hands_request_to[procedure, name] = 1
-  completes_requests = is_request_known = has_waited = 0
-  split("", request_for); split("", suits_a_copy); split("", data_of); split("", is_of_derived_type)
+  completes_requests = is_request_known = has_waited = own_call_count = calls_before_jump = calls_that_may_come_last = 0
+  split("", request_for); split("", suits_a_copy); split("", is_of_derived_type)
   split("", harmful_size); split("", sees_request); split("", has_another_name)
 }
 
@@ -182,7 +221,7 @@ END {
   }
   for (key in is_kept) {
     split(key, parts, SUBSEP)
-    if (parts[1] in may_have_completed) continue
+    if (parts[1] in may_have_completed || !is_argument(parts[1], parts[2])) continue
     for (at = names_for_callers(parts[1], names); at > 0; at--) note_evidence(kept_copy(names[at], parts[2], is_kept[key]))
   }
   for (key in is_packed_dummy) {

@@ -5,7 +5,7 @@ function lies_in_one_piece(array) {
   return is_a_copy[array] || array in is_dense && !(array in doubtful_name) && span[array] == element_bytes[array]
 }
 
-callee ~ /^[a-z][a-z0-9_$]*\.[0-9]+$/ {
+select_call(1) && callee ~ /^[a-z][a-z0-9_$]*\.[0-9]+$/ {
   is_internal[plain_name(callee)] = 1
   for (place = split_arguments(call_text, arguments); place > 0; place--) {
     dense_calls[plain_name(callee), place] += lies_in_one_piece(variable_of(arguments[place]))

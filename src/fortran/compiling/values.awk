@@ -27,14 +27,13 @@ function judge_part_of_component(call, place, name,    key) {
   else if (!is_a_copy[array_of(name)]) location_of_array[key] = location
   if (has_complex_numbers || last_component(array_of(name)) || name ~ /^cfi\./) wish("tree")
 }
-version < 14 && /^ / && $1 !~ /^(static|extern|typedef|#pragma)$/ {
-  for (rest = $0; (name = callee_of(rest)) != ""; rest = substr(call_text, length(name) + 2)) {
-    if (without_underscores(name) in rows) continue
-    call = plain_name(name)
+version < 14 {
+  for (nth = 1; select_call(nth); nth++) {
+    if (without_underscores(callee) in rows) continue
+    call = plain_name(callee)
     sub(/.*\./, "", call)
     spellings = split(call names_in_tree[call], names, " ")
     for (place = split_arguments(call_text, arguments); place > 0; place--) {
-      sub(/\).*/, "", arguments[place])
       for (at = spellings; at > 0; at--) judge_part_of_component(names[at], place, variable_of(arguments[place]))
     }
   }

@@ -1,0 +1,87 @@
+# Finds the dummy argument in which an address lies, also through descriptors, associate names and
+# local pointers. The rules come after those that ask, since a call sees a pointer before it changes it.
+
+# Reduces a call's arguments to the addresses from which they start, with no casts, indices or offsets.
+# &(*d)[4] gives &*d, (real *) (p.data + 8) gives p.data, and &(d.0 + 8)->x gives &d.0@x.
+function split_addresses(call, addresses,    text, inner, count, at) {
+  text = substr(call, index(call, "(") + 1)
+  sub(/\);$/, "", text)
+  gsub(/"([^"\\]|\\.)*"|\(kind=[0-9]+\)|[{][^{}]*[}]|(REAL|IMAG)PART_EXPR /, "", text)
+  while (gsub(/\[[^][]*\]/, "", text)) continue
+  gsub(/->/, "@", text)
+  gsub(/\([^()]*[*&]( restrict)?\) | [<>]+=? /, "", text)
+  while (match(text, /\([^()<>]*\)|<[^()<>]*>/)) {
+    inner = substr(text, RSTART + 1, RLENGTH - 2)
+    sub(/[ ,].*/, "", inner)
+    text = substr(text, 1, RSTART - 1) inner substr(text, RSTART + RLENGTH)
+  }
+  for (at = count = split(text, addresses, ", "); at > 0; at--) sub(/ .*/, "", addresses[at])
+  return count
+}
+
+function assigned_address(    text, addresses) {
+  text = substr($0, index($0, " = ") + 3)
+  sub(/;$/, "", text)
+  split_addresses("(" text ");", addresses)
+  return addresses[1]
+}
+
+# What lies at such an address, as d or d.0.x. Nothing if a further pointer leads elsewhere.
+function variable_at(address) {
+  if (sub(/^&/, "", address) && !sub(/^\*/, "", address)) sub(/@/, ".", address)
+  return address ~ /[*@&]/ ? "" : address
+}
+
+# The argument's place, or 0. The address of a component counts only if it `is_data`, since that of a
+# pointer's descriptor looks the same. A host is listed after its internal procedures, so for what may
+# be its argument this gives the name.
+function dummy_of(address, is_data,    path, name, component, place) {
+  if (!match(path = variable_at(address), /^[A-Za-z_][A-Za-z0-9_$]*(\.[0-9]+)?/)) return 0
+  component = substr(path, RLENGTH + 1)
+  name = array_of(substr(path, 1, RLENGTH))
+  if (name in target_of) place = target_of[name]
+  sub(/\.0$/, "", name)
+  if (!place && name in dummy_place) place = dummy_place[name]
+  if (!place && name ~ /^[a-z][a-z0-9_$]*$/ && !(name in holds_address) && address !~ /^&[^*@]*$/) place = name
+  if (component == "" || component == ".data") return place
+  return is_data && may_be_array(place) ? place : 0
+}
+
+function takes_no_descriptors(call) { return call in rows && call !~ /_f(08)?ts/ }
+function may_be_of_host(place) { return place ~ /^[a-z]/ }
+function may_be_array(place) { return place in is_array_dummy || may_be_of_host(place) }
+function is_argument(owner, place) { return !may_be_of_host(place) || (owner, place) in place_in_host }
+
+$1 == "static" && match($0, / [a-z][a-z0-9_$]*\.[0-9]+ \(/) {
+  name = before(substr($0, RSTART + 1), ".")
+  is_host_of[procedure, name] = 1
+  for (dummy in dummy_place) if (dummy_place[dummy] in is_array_dummy) place_in_host[name, dummy] = dummy_place[dummy]
+}
+
+# ---- Other names. A pointer is followed only while it cannot have got a target that is no argument.
+
+function forget_target(name) {
+  delete target_of[name]
+  may_point_elsewhere[name] = 1
+}
+
+!/ = / && /^ .*(struct array[0-9][^ ]*|[*&]|restrict) [^ ]+;$/ {
+  holds_address[name = before($NF, ";")] = 1
+  delete target_of[name]
+  delete may_point_elsewhere[name]
+}
+$2 == "=" && (name = variable_of($1)) in holds_address {
+  if ($3 == "0B;") delete target_of[name]
+  else if (!(name in may_point_elsewhere) && (place = dummy_of(assigned_address(), name !~ /^D\./))) target_of[name] = place
+  else forget_target(name)
+}
+{
+  for (nth = 1; select_call(nth); nth++) {
+    if (without_underscores(callee) in rows) continue
+    for (name in target_of) {
+      if (name !~ /\./ && (names_internal_procedure(callee) || call_text ~ "&" name "[,)]")) forget_target(name)
+    }
+  }
+}
+
+/^}/ { split("", holds_address); split("", target_of); split("", may_point_elsewhere) }

@@ -1,0 +1,159 @@
+"""A copy of points%x is refused for a procedure that leaves a request on it, and for no other."""
+
+from test_across_sources import DISCARDED, SourcesTest
+
+PROGRAM = """module halo
+{interface}
+type pair
+integer first, second
+end type
+type point
+integer x
+type(pair) inner
+end type
+integer, target :: spare(2) = 0
+contains
+subroutine finish(requests)
+integer requests(:)
+call MPI_Waitall(2, requests, MPI_STATUSES_IGNORE, i)
+end
+integer function finished(requests)
+integer requests(2)
+call MPI_Waitall(2, requests, MPI_STATUSES_IGNORE, finished)
+end
+subroutine check(code)
+integer, value :: code
+if (code /= MPI_SUCCESS) stop 3
+end
+subroutine receive(value, request)
+integer value, request
+call MPI_Irecv(value, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, i)
+end
+subroutine aim(p)
+integer, pointer :: p(:)
+p => spare
+end
+integer function post(values, requests)
+{type}, asynchronous, target :: values({shape})
+integer requests({shape})
+integer, pointer :: p(:), one
+post = MPI_SUCCESS
+{body}
+end
+end
+use halo
+type(point), target :: points({length}) = point(0, pair(0, 0))
+integer :: requests(2) = MPI_REQUEST_NULL
+call MPI_Init(i)
+{call}
+{rest}
+call finish(requests)
+call MPI_Finalize(i)
+print '(a, *(1x, i0))', 'got', points(:2)%x + points(:2)%inner%second + spare
+end
+"""
+ELSEWHERE = "subroutine tick\nend\n"
+SEND = "call MPI_Send([1, 2], 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, i)\n"
+SEND_EACH = "do k = 1, 2\ncall MPI_Send([k], 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, i)\nend do\n"
+RECEIVE = "call MPI_Irecv({}, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(1), i)\n".format
+RECEIVE_ONE = "call MPI_Irecv({}, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(k), i)\n".format
+EACH = "do k = 1, 2\n{}\nend do\n".format
+INTERNAL = "subroutine {}\n{}\nend subroutine\n".format
+EXCHANGE = RECEIVE("values") + SEND
+
+
+class Procedures(SourcesTest):
+    def programs(self, body, **changes):
+        fields = {"type": "integer", "length": 2, "call": "i = post(points%x, requests)"} | changes
+        for interface, shape in ("use mpi", ":"), ("include 'mpif.h'", ":"), ("use mpi", "2"):
+            yield PROGRAM.format(interface=interface, shape=shape, body=body, **fields)
+
+    def assert_not_lost(self, *bodies, rest=SEND, **changes):
+        for body in bodies:
+            with self.subTest(body):
+                for text in self.programs(body, rest=rest, **changes):
+                    self.assert_right_or_refused(DISCARDED, text, ELSEWHERE)
+
+    def assert_all_right(self, *bodies, rest="", options=(), **changes):
+        for body in bodies:
+            with self.subTest(body):
+                for text in self.programs(body, rest=rest, **changes):
+                    self.assert_right(text, options=options)
+
+    def test_requests_on_elements_of_a_copy_are_refused(self):
+        self.assert_not_lost(
+            EACH(RECEIVE_ONE("values(k)")),
+            f"call tick\n{EACH(RECEIVE_ONE('values(k)'))}call tick",
+            EACH("one => values(k)\n" + RECEIVE_ONE("one")),
+            "p => values\n" + EACH(RECEIVE_ONE("p(k)")),
+            EACH("call receive(values(k), requests(k))"),
+            rest=SEND_EACH,
+        )
+
+    def test_requests_on_components_of_a_copy_are_refused(self):
+        self.assert_not_lost(
+            EACH(RECEIVE_ONE("values(k)%second")),
+            rest=SEND_EACH,
+            type="type(pair)",
+            call="i = post(points%inner, requests)",
+        )
+
+    def test_a_request_on_a_copy_under_another_name_is_refused(self):
+        inner = INTERNAL("inner", RECEIVE("values"))
+        self.assert_not_lost(
+            f"associate (name => values)\n{RECEIVE('name(1)')}end associate",
+            "p => values\n" + RECEIVE("p"),
+            "call inner\ncontains\n" + inner,
+            "call middle\ncontains\n" + inner + INTERNAL("middle", "call inner"),
+            "call middle\ncontains\n"
+            + INTERNAL("inner(name)", "integer name(2)\n" + RECEIVE("name"))
+            + INTERNAL("middle", "call inner(values)"),
+        )
+
+    def test_a_copy_is_refused_in_the_second_call_of_a_statement(self):
+        self.assert_not_lost(RECEIVE("values"), call="call check(post(points%x, requests))")
+
+    def test_a_wait_that_the_request_always_follows_excuses_no_copy(self):
+        self.assert_not_lost("call finish(requests)\n" + RECEIVE("values"))
+
+    def test_a_copy_works_if_the_second_call_of_a_statement_waits(self):
+        self.assert_all_right(
+            EXCHANGE + "call check(finished(requests))",
+            EXCHANGE + "do while (MPI_Wtime() < 1d30 .and. finished(requests) /= 0)\nend do",
+        )
+
+    def test_a_copy_works_if_a_call_above_the_request_waits(self):
+        self.assert_all_right(
+            EACH(f"if (k == 2) then\ncall finish(requests)\nelse\n{EXCHANGE}end if"),
+            EACH(f"call finish(requests)\nif (k == 2) exit\n{EXCHANGE}"),
+        )
+
+    def test_a_copy_works_if_a_request_under_another_name_is_completed(self):
+        self.assert_all_right(
+            "call inner\ncall finish(requests)\ncontains\n" + INTERNAL("inner", EXCHANGE),
+            f"associate (pending => requests(1))\n{EXCHANGE}"
+            "call MPI_Wait(pending, MPI_STATUS_IGNORE, i)\nend associate",
+        )
+
+    def test_a_copy_works_if_its_other_name_has_come_to_mean_a_variable(self):
+        self.assert_all_right(
+            "p => values\np => spare\n" + RECEIVE("p"),
+            "p => spare\nif (post /= 0) p => values\n" + RECEIVE("p"),
+            "p => values\ncall aim(p)\n" + RECEIVE("p"),
+            "call inner\ncontains\n"
+            + INTERNAL(
+                "inner", "integer, pointer :: values(:)\nvalues => spare\n" + RECEIVE("values")
+            ),
+            rest=SEND,
+        )
+
+    def test_elements_of_a_long_copy_are_sent(self):
+        self.assert_all_right(
+            EACH("call MPI_Isend(values(k), 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(k), i)"),
+            call="points(:2)%x = [1, 2]\ni = post(points%x, requests)\npoints%x = 0",
+            rest=EACH(
+                "call MPI_Recv(spare(k), 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, i)"
+            ),
+            length=20000,
+            options=["-frecursive"],
+        )
