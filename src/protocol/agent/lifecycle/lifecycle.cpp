@@ -12,6 +12,7 @@ namespace {
 // waited for until that must be over. One that misses the failure all the same declares one itself
 // when this machine falls silent.
 constexpr Duration kFailureLinger = std::chrono::seconds(4);
+constexpr Duration kTimeToReadOutcome = std::chrono::milliseconds(500);
 
 Time first_check_in(const LifecycleConfig& config, Time now) {
   if (!config.has_path_to_root) return kNever;
@@ -49,6 +50,7 @@ void Lifecycle::on_link_up(NodeId peer) {
 
 void Lifecycle::on_link_lost(NodeId peer, std::string_view what_happened, bool recovery_needs_it,
                              Time now) {
+  if (long_stop_) return;  // that is the cause, and watch_self() gives it
   // Once all ranks have finalized, machines leave, and only the tree still has work to do. But
   // none leaves while a recovery is unfinished, and that may be waiting for any link.
   if (stages_.current() > Stage::kFinalize && !is_in_tree(peer) && !recovery_needs_it) return;
@@ -179,10 +181,16 @@ void Lifecycle::watch_self(Time now) {
   const Duration pause = now - std::exchange(last_awake_, now);
   if (has_ended() && pause > 2 * kHeartbeatInterval) leave_by_ += pause;  // it could not speak
   const Duration limit = config_.job.silence_limit.with_slack();
-  if (pause <= limit || pause - ranks_.waited_for_processor_since(now - pause) <= limit) return;
+  if (!long_stop_ && pause > limit &&
+      pause - ranks_.waited_for_processor_since(now - pause) > limit) {
+    // The job may have ended without us, and then its outcome waits in the socket.
+    const bool awaits_outcome = stages_.current() == Stage::kExit && stages_.has_reported();
+    long_stop_ = {pause, awaits_outcome ? now + kTimeToReadOutcome : now};
+  }
+  if (!long_stop_ || now < long_stop_->fatal_at || has_ended()) return;
   SLUICE_MARK("failure: a machine found that it had been stopped");
   fail(fmt::format("{} was stopped for {:.1f} s, which is longer than --silence-limit",
-                   name_of(config_.self), in_seconds(pause)),
+                   name_of(config_.self), in_seconds(long_stop_->length)),
        1, now, Blame::on_machine(config_.self));
 }
 

@@ -87,6 +87,10 @@ class Lifecycle {
     std::int32_t exit_code = 0;
     Blame blame;
   };
+  struct LongStop {
+    Duration length;
+    Time fatal_at;
+  };
 
   void begin_termination(const StopRequests& first, NodeId from);
   void watch_ranks(Time now);
@@ -113,6 +117,7 @@ class Lifecycle {
   std::optional<std::vector<std::byte>> held_pass_;  // a record, while a link is being judged
   Time started_at_;
   Time last_awake_;
+  std::optional<LongStop> long_stop_;  // of this machine
   Time next_watch_;
   std::optional<JobFailure> failure_;
   std::optional<JobFailure> other_speakers_failure_;

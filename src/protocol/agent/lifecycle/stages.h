@@ -43,6 +43,7 @@ class Stages {
       : tree_(tree), writer_(links, self), children_(tree.child_count()) {}
 
   Stage current() const { return current_; }
+  bool has_reported() const { return reported_; }
   bool awaits_only_this_machine() const { return !reported_ && reached_ == children_.size(); }
 
   // These return the whole job's summary if the current stage has thereby been passed.
