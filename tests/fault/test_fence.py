@@ -318,3 +318,9 @@ class Blame(FenceTest):
 
     def test_machine_0_is_not_blamed_for_two_children_that_are_cut_off(self):
         self.assertIn(self.stall_of(4, [1, 3])["machine"], (1, 3))
+
+    def test_a_root_that_is_cut_off_with_the_collector_blames_no_sound_child(self):
+        self.assertIn(self.stall_of(8, [0, 7])["machine"], (0, 7))
+
+    def test_the_second_root_that_is_cut_off_with_the_collector_blames_no_sound_child(self):
+        self.assertIn(self.stall_of(8, [4, 7])["machine"], (4, 7))

@@ -73,14 +73,6 @@ class Recovery(RecoveryTest):
         self.assertFalse(has_resumed and is_in_flight,
                          "traffic restarted before the network was drained")
 
-    @open_bug("cut-parent-blames-a-sound-child", "a sound machine is blamed")
-    def test_blames_no_sound_child_of_a_parent_that_is_cut_off_with_the_collector(self):
-        self.network.cut([0, 7], FAULT_S)
-        self.let_the_collector_overflow_itself()
-        time.sleep(FAULT_S)
-        stall = self.finish()["stall"]
-        self.assertIn(stall and stall["machine"], (0, 7, None), "a sound machine is blamed")
-
 
 class LongTiming(RecoveryTest):
     """It needs a quiet host, so only `make test-verdict` runs it."""

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <vector>
 
 #include "protocol/agent/base/record.h"
@@ -16,6 +17,11 @@ class MachineSet {
   bool contains(NodeId node) const { return (words_.at(node / 64) & bit_of(node)) != 0; }
   bool empty() const {
     return std::ranges::all_of(words_, [](std::uint64_t word) { return word == 0; });
+  }
+  std::int32_t size() const {
+    std::int32_t count = 0;
+    for (const std::uint64_t word : words_) count += std::popcount(word);
+    return count;
   }
   void merge(const MachineSet& other) {
     for (std::size_t i = 0; i < words_.size(); ++i) words_[i] |= other.words_.at(i);

@@ -95,11 +95,17 @@ void Recovery::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now
 void Recovery::hear_of_stop(std::uint64_t epoch, NodeId from, Time now) {
   newest_epoch_ = std::max(newest_epoch_, epoch);
   for (FanIn& fan_in : fan_ins_) {
-    if (fan_in.superior() == from) fan_in.on_superior_stopped(epoch);
+    if (fan_in.superior() != from) continue;
+    fan_in.on_superior_stopped(epoch);
+    superiors_epoch_ = std::max(superiors_epoch_, epoch);
   }
   if (must_stop()) stop(now);
-  if (is_stopped() && epoch >= epoch_ && answered_at_ == kNever) on_first_answer(now);
+  if (is_stopped() && epoch >= epoch_ && answered_at_ == kNever && has_heard_from_above())
+    on_first_answer(now);
 }
+
+// Until then, a parent may be cut off together with the machine that has overflowed.
+bool Recovery::has_heard_from_above() const { return as_root() || superiors_epoch_ >= epoch_; }
 
 // A machine that stops for its own overflow while it is cut off finds all others late. A root is
 // named for that wait here, and for any other machine it shows as a late alert.
@@ -166,7 +172,8 @@ void Recovery::stop(Time now) {
   traffic_.on_stop();
   stopped_at_ = now;
   // Of two machines, either may be the one that is cut off.
-  answered_at_ = has_heard_of_it || job_.shape.nodes <= 2 ? now : kNever;
+  answered_at_ =
+      (has_heard_of_it && has_heard_from_above()) || job_.shape.nodes <= 2 ? now : kNever;
   freeze_watch_.set_stopped(true);
   own_stall_ = freeze_watch_.freeze_just_ended();
   events_ = {.root_stopped = as_root() ? now : kNever};
@@ -224,6 +231,7 @@ void Recovery::gather_and_decide(Time now) {
   if (other_root_report_ && other_root_report_->body.epoch == epoch_) {
     evidence.merge(other_root_report_->evidence);
   }
+  if (2 * evidence.confirmed.size() < job_.shape.nodes) outnumbered_at_ = now;
   const bool may_fence = now >= stopped_at_ + limits_.fence_timeout;
   const std::size_t most = may_fence ? limits_.largest_fence(job_) : 0;
   // This needs no deadline, since a stopped machine wakes every few milliseconds.
@@ -270,7 +278,17 @@ void Recovery::resume(Time now) {
   const link::TotalSilence& silence = links_.total_silence();
   events_.last_machine_silence = {silence.length(), std::max(now - silence.ended(), Duration{})};
   events_.stall.keep_weightier({Stall::Kind::kTimer, self_, own_stall_});
+  blame_own_side_of_a_cut(now);
   timing_.add(events_, now);
+}
+
+// Each side of a cut finds the other late, so the smaller one is named. A root on it takes the
+// whole wait on itself, which outweighs what any parent there holds against a child.
+void Recovery::blame_own_side_of_a_cut(Time now) {
+  const Duration cut_off = outnumbered_at_ - stopped_at_, whole = now - stopped_at_;
+  if (as_root() && cut_off > FreezeWatch::kShortestCut && 2 * cut_off > whole) {
+    events_.stall.keep_weightier({Stall::Kind::kLink, self_, whole});
+  }
 }
 
 void Recovery::serve_overflows() {

@@ -92,6 +92,7 @@ class Recovery {
 
   Time observe(Time now);
   void hear_of_stop(std::uint64_t epoch, NodeId from, Time now);
+  bool has_heard_from_above() const;
   void on_first_answer(Time now);
   void on_report(NodeId from, ConstBytes body, Time now);
   void on_resume_record(NodeId from, ConstBytes body, Time now);
@@ -100,6 +101,7 @@ class Recovery {
   Evidence own_evidence(Time now);
   void gather_and_decide(Time now);
   void resume(Time now);
+  void blame_own_side_of_a_cut(Time now);
   void serve_overflows();
   const FanIn* as_root() const;
 
@@ -117,18 +119,20 @@ class Recovery {
   RecoveryTiming timing_;
   Time now_;
 
-  std::uint64_t epoch_ = 0;          // the latest in which this machine has stopped
-  std::uint64_t epochs_ended_ = 0;   // the same, or one less while it is stopped
-  std::uint64_t newest_epoch_ = 0;   // in which any machine is known to have stopped
-  std::deque<Fence> resumes_;        // that it has heard of, for the epochs after epochs_ended_
-  std::vector<Overflow> overflows_;  // of its own ranks, not yet recovered
+  std::uint64_t epoch_ = 0;            // the latest in which this machine has stopped
+  std::uint64_t epochs_ended_ = 0;     // the same, or one less while it is stopped
+  std::uint64_t newest_epoch_ = 0;     // in which any machine is known to have stopped
+  std::uint64_t superiors_epoch_ = 0;  // the same for either of its superiors
+  std::deque<Fence> resumes_;          // that it has heard of, for the epochs after epochs_ended_
+  std::vector<Overflow> overflows_;    // of its own ranks, not yet recovered
   std::optional<DrainReport> other_root_report_;
   std::uint64_t other_root_epochs_ended_ = 0;
   Latecomers latecomers_{0};  // only a root has any
 
   Time stopped_at_{};
-  Time answered_at_{};    // since when another machine is known to have stopped too, or kNever
-  Duration own_stall_{};  // the latest that its timer has been since the stop
+  Time answered_at_{};     // since when it may blame its children for a wait, or kNever
+  Time outnumbered_at_{};  // when this root last lacked word of most machines
+  Duration own_stall_{};   // the latest that its timer has been since the stop
   RecoveryEvents events_;
   Fence fence_;
 };
