@@ -104,12 +104,16 @@ void RunQueueLog::update(Time now) {
   older_ = newer_;
   newer_.total = total_wait_of_this_thread().value_or(newer_.total);
   newer_.taken_by = os::now();
+  const bool is_first = older_.taken_by == Time{};  // that has all the thread's waits so far
+  if (!is_first && newer_.total - older_.total >= kLongWait) long_wait_ended_ = newer_.taken_by;
 }
 
 Duration RunQueueLog::waited_since(Time then) const {
   // A reading that was taken after `then` may have the wait in it already.
   const Duration before = (newer_.taken_by <= then ? newer_ : older_).total;
-  return std::max(total_wait_of_this_thread().value_or(before) - before, Duration{});
+  const Duration counted = total_wait_of_this_thread().value_or(before) - before;
+  const bool is_starved = counted >= kLongWait || then < long_wait_ended_ + kCloselyAfterLongWait;
+  return std::max(counted, is_starved ? os::now() - then : Duration{});
 }
 
 }  // namespace sluice::os

@@ -27,6 +27,11 @@ bool is_first_thread_runnable(pid_t process, std::uint64_t birth);
 // processor. The kernel counts that as sleep.
 void count_as_wait_for_processor(Duration time);
 
+// A thread that is preempted just as it goes to sleep is neither counted as waiting nor shown as
+// runnable. So a pause is put down to starvation if it has, or closely follows, a wait of seconds.
+inline constexpr Duration kLongWait = std::chrono::seconds(3);
+inline constexpr Duration kCloselyAfterLongWait = std::chrono::seconds(10);
+
 // Tells how much of a pause of the calling thread was spent in waiting for a processor.
 class RunQueueLog {
  public:
@@ -44,6 +49,7 @@ class RunQueueLog {
 
   Reading older_;
   Reading newer_;
+  Time long_wait_ended_ = Time::min();
 };
 
 }  // namespace sluice::os

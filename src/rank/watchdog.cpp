@@ -213,6 +213,9 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
   agent_seen_at_ = shm::last_sign_of_life(
       agent_seen_at_, [&] { return std::min(attachment_.agent().heartbeat.load(), os::now()); },
       [&] { return os::is_first_thread_runnable(facts.agent_pid, facts.agent_birth); });
+  if (agent_seen_at_ - attachment_.agent().heartbeat.load() >= os::kLongWait) {
+    agent_starved_at_ = agent_seen_at_;
+  }
   if (now <= out_of_patience_at() && now - kOtherMachinesHeadStart < dead_too_long_at()) {
     silence_counts_at_ = kNever;
   } else if (silence_counts_at_ == kNever) {
@@ -228,9 +231,11 @@ Watchdog::Loss Watchdog::look_at_agent(Time now) {
 // off, and a leaf among several leaves the refusals to its parent.
 Time Watchdog::out_of_patience_at() const {
   const shm::MachineFacts& facts = attachment_.facts();
-  if (!attachment_.agent_line() || !facts.agent_is_supervised)
-    return agent_seen_at_ + longest_silence_;
   const Time deadline = agent_seen_at_ + facts.job.silence_limit.deadline();
+  if (!attachment_.agent_line() || !facts.agent_is_supervised) {
+    const bool is_starved = agent_seen_at_ < agent_starved_at_ + os::kCloselyAfterLongWait;
+    return is_starved ? deadline : agent_seen_at_ + longest_silence_;
+  }
   const bool only_leaves_may_judge = facts.node == 0 && facts.job.shape.nodes > 2;
   const bool has_died_suddenly =
       line_broke_at_ <= attachment_.agent().heartbeat.load() + 3 * kHeartbeatInterval;

@@ -62,6 +62,7 @@ class Watchdog {
   Time last_look_{};
   Time agent_may_wake_until_{};  // after a pause of our own
   Time agent_seen_at_;
+  Time agent_starved_at_ = Time::min();  // when it was last seen in a long wait for a processor
   Time silence_counts_at_ = kNever;
   Time line_broke_at_ = kNever;
   Time give_up_at_ = kNever;
