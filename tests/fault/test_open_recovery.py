@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from job_test import BUILD, JobTest
@@ -28,8 +29,11 @@ class RecoveryTest(JobTest):
 
     def setUp(self):
         super().setUp()
-        self.network = Network(8)
+        self.network = self.make_network()
         self.job = PuppetJob(self.scratch, 8, self.network)
+
+    def make_network(self):
+        return Network(8)
 
     def let_the_collector_overflow_itself(self):
         self.job.pair(self.job.collector)[0].bursts_ordered = BURSTS_TO_OVERFLOW
@@ -72,6 +76,34 @@ class Recovery(RecoveryTest):
         self.finish()
         self.assertFalse(has_resumed and is_in_flight,
                          "traffic restarted before the network was drained")
+
+
+class StandingClock(RecoveryTest):
+    """libfaketime sets the collector's clocks back by as long as it is stopped."""
+
+    def make_network(self):
+        (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+        self.offset = self.scratch / "offset"
+        self.offset.write_text("+0\n")
+        faked = ["env", f"LD_PRELOAD={library}", "FAKETIME_NO_CACHE=1",
+                 "FAKETIME_DONT_FAKE_MONOTONIC=0", f"FAKETIME_TIMESTAMP_FILE={self.offset}"]
+        network = Network(8)
+        network.on = lambda machine: Network.on(network, machine) + faked * (machine == 7)
+        return network
+
+    @open_bug("standing-clock-shortens-a-recovery", "the time is too low")
+    def test_counts_the_time_for_which_the_collectors_machine_is_suspended(self):
+        for name in ("faketime_shm", "sem.faketime_sem"):
+            left = Path(f"/dev/shm/{name}_{self.job.launchers[7].pid}")
+            self.addCleanup(left.unlink, missing_ok=True)
+        self.network.cut([7], FAULT_S + 1)  # holds the alert back
+        self.let_the_collector_overflow_itself()
+        time.sleep(0.5)
+        self.job.signal([7], SIGSTOP)
+        time.sleep(FAULT_S)
+        self.offset.write_text(f"-{FAULT_S}\n")
+        self.job.signal([7], SIGCONT)
+        self.assertGreater(self.finish()["total_ms"], FAULT_S * 1000, "the time is too low")
 
 
 class LongTiming(RecoveryTest):
