@@ -105,8 +105,8 @@ test-1000-nodes: all
 
 test-verdict: all
 	@tools/install-packages test
-	cd tests/fault && $(unittest) -v test_verdict test_open_verdict.LongTrials test_open_recovery.LongTiming
-	cd tests/launch && $(unittest) -v failures.long_starved.LongStarved.test_an_agent_waits_for_25_s
+	cd tests/fault && $(unittest) -v test_verdict test_open_verdict.LongTrials test_open_recovery.LongTiming test_open_recovery.StandingClock
+	cd tests/launch && $(unittest) -v failures.long_starved.LongStarved -k waits_for_25_s -k does_not_count
 	cd tests/launch && $(unittest) -v under_mpiexec.long_slow_start
 
 test-restarts: all

@@ -7,8 +7,9 @@ in place of machine 0, it named machine 0. No message was harmed.
 
 **Cause.** The parent hears of the stop in time, from the collector, so it takes its own network for sound. It then names the child whose answer came last.
 
-**Still open.** No fix was built. A cut looks the same from both sides, so the parent could only guess that the smaller side is at fault, and it knows the sides of its own children alone.
-[The report's guide](../../docs/operating.md#reports) says to look at the parent's network too.
+**Fix.** A cut looks the same from both sides, so the report names the smaller one. A root knows how many machines it has heard of. If that was under half for most of the recovery, and for over 0.5 s, it takes the whole wait on itself.
+Any other parent blames its children only for the time since it heard from above.
 
-**Test.** Expected to fail, in `tests/fault/test_open_recovery.py`:
-`test_blames_no_sound_child_of_a_parent_that_is_cut_off_with_the_collector`.
+**Test.** `test_a_root_that_is_cut_off_with_the_collector_blames_no_sound_child`, and the same for the second root, in `tests/fault/test_fence.py`. No run has shown the bug with a parent that is no root: in three, the report named the collector.
+
+**Cost.** If most machines are cut off at once, the report names a root.

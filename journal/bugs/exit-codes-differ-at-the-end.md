@@ -6,18 +6,21 @@ rank 0 still ran. The other two exited with 0. The third failed after 20 s (its 
 **Cause.** The root learns that all ranks have exited, and then tells the others. A machine that does not hear this cannot know whether another rank
 has failed. A further exchange would only have a last message of its own.
 
-**Still open.** A stop of 25 s or a killed agent at that time does the same, so a script that requeues on 75 runs a finished job again.
+**Fixed for a stop,** which loses no message. The stopped machine had judged its own pause at once, while the root's word waited in its socket. Now a machine that has reported its last stage reads for 0.5 s first.
+With a stop of 25 s, all three machines exit with 0.
+
+**Still open** for a lasting cut or a killed agent, so a script that requeues on 75 runs a finished job again. So it is for the machines below one that is stopped for over 20 s. They hear nothing until their deadline, which for them is the same run as a lasting cut.
 
 **For a cut, no fix exists** while every machine must exit in bounded time, and 0 must mean that every rank exited with 0. Suppose that a protocol made two machines agree under any lasting cut. Take a run without faults, in which both exit with 0.
 Begin a lasting cut so that just the last message to arrive is lost. Its sender gets nothing less than before, so it still exits with 0, and by agreement so does the receiver. Repeat that for each earlier message.
 In the end a machine exits with 0 although it has heard nothing since before the other's rank exited. It would do the same had that rank failed, which is a false success.
 So the code errs on the safe side: a machine exits with 0 only once the last stage has passed.
 
-**Test.** `RaisedLimit` in `tests/fault/test_verdict.py` has the same cut, for a time that the limit allows.
+**Test.** `Lifecycle.AMachineThatIsStoppedAcrossTheJobsEndExitsWithTheJobsCode`. `RaisedLimit` in `tests/fault/test_verdict.py` has the same cut, for a time that the limit allows.
 Expected to fail, in `tests/fault/test_open_verdict.py`:
 `test_all_machines_tell_one_outcome_after_a_lasting_cut_at_the_end`.
 
 **Cost.** None.
 
 **Review.** A second reader agrees that some lasting cut always splits the codes. The argument leaves a window of one message, though, and the test cuts a second earlier. There a further exchange would bring agreement, by failing a finished job everywhere, which is no better.
-It does not cover a stop, which loses no message. With the third machine stopped for 13 or 25 s, the codes were 0, 0 and 75, while some 600 more bytes from the root waited in its socket. It judged its own pause at once. Reading first has not been tried.
+The reader also found that the argument does not cover a stop, which led to the fix above.

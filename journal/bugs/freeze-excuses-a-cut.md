@@ -27,4 +27,4 @@ The two fault tests are unchanged.
 **Second fix.** A freeze still excused a cut of under 500 ms before it, or one that spared some links. With a cut of 0.4 s, and a freeze of 1.5 s from its middle, a recovery of 1.7 s was reported as 26 ms.
 So the table's second rule now holds as well: a machine that is excused counts until the moment from which its timer proves the freeze. That can add up to 50 ms if it froze just as the recovery began.
 
-The time still trusts each machine's clock. If that stands still, as in a suspended virtual machine, even the strict time can leave the pause out. That is known only by reading, and no test shows it.
+The time still trusts each machine's clock, which can [stand still](standing-clock-shortens-a-recovery.md).

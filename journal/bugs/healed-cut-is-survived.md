@@ -6,14 +6,14 @@ before the job's links are up. The job goes on, where P6 demands that it fail.
 **Cause.** A machine leaves its own pauses and cuts out of a peer's silence, and allows for short cuts elsewhere and for queues. Before all links are up, a cut looks like a path that is slow to open.
 So a cut or stop of 11.5 to 20 s that ends may be survived if, meanwhile or just before, there was another fault, congestion, [a late frame](long-cut-beside-a-stall-survived.md) or a round trip of over 0.3 s.
 
-**Still open.** The first case has a twin, though the review below limits what that shows. Let both machines pause from 3 to 9 s of a cut of 13 s. In its twin the path is cut from 0 to 4 s and from 8 to 13 s, and also at each instant between at which a kernel repeats a packet.
-Both runs lose the same packets, so they end alike. In the twin no fault lasts over 6 s, and it must be survived. If instead faults that adjoin are counted as one, the twin may be ended too, but then so may [every such chain](short-faults-add-up.md).
+**Still open, since a fix would end healthy jobs that live today.** Let both machines pause from 3 to 9 s of a cut of 13 s. Meanwhile only their kernels send, and ever more seldom. In two captures, the longest time without a packet from either was 0.92 and 0.96 s.
+Heal the cut for just that time. There are then two cuts of under 9 s, nearly a second apart, and the same packets are lost. So whatever a machine asks its kernel on waking, a rule that ends the first job ends this one too.
+A plain cut has such a twin as well, but only with [a gap of under 20 ms](faults-with-short-gaps-add-up.md). The fix would thus make that bug nearly fifty times as wide during pauses, to end a job whose results are right. It was not built.
 
 The other cases have such twins for the link that judges, but it is not shown that no other machine could tell them apart. A job that outlives a long cut loses nothing, and a cut that lasts is still fatal, so the doubt goes to the job.
 
 **Test.** Expected to fail, in `tests/fault/test_open_verdict.py`:
 `test_both_ends_pause_during_a_long_cut` and `test_a_long_cut_begins_before_all_links_are_up`.
 
-**Review.** A second reader finds the twin valid, but not that it sets this case apart. A plain cut of 13 s [has such a twin too](faults-with-short-gaps-add-up.md), and is found fatal all the same. Without the cuts that are aimed at each repeated packet, the runs differ:
-at 8.8 s, machine 1's kernel held 140 unread bytes and 13 established connections after cuts from 0 to 4 s and from 8 s on, but no bytes and six unanswered dials in the long cut. Both jobs lived.
-So a machine that wakes has evidence that it does not use. To survive here is a choice in the job's favour, and a fix has not been tried.
+**Review.** A second reader rejected an earlier argument, whose twin needed a cut aimed at each repeated packet. Without those, a gap of 4 s leaves bytes and connections in the kernel, and a long cut does not.
+The argument above needs no such cuts, and has had no second reader yet.

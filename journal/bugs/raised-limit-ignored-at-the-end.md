@@ -10,6 +10,8 @@ off takes no notice when its dials are then refused.
 it waits 10.9 s. A machine that comes back later finds its dials refused, and fails within the limit, or within 20 s if that is `off`.
 
 **Still open** for what that rule brought: with `off`, a firewall that rejects all packets for 20 s ends a healthy job. Its refusals look just like those of a machine that has left.
+A kernel whose agent has died answers TCP with resets and UDP with "port unreachable", and a firewall that rejects can send the very same packets. So any time after which a dead agent is told also ends a job behind such a firewall.
+A longer time than 20 s would move the bug, and a crash would no longer be told within 30 s. No fix was built. A firewall that drops UDP in silence could be told apart, but only on networks that pass both UDP and ICMP.
 
 **Test.** `RaisedLimit` in `tests/fault/test_verdict.py`.
 Expected to fail, in `tests/fault/test_open_verdict.py`:

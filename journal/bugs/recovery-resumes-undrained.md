@@ -7,10 +7,13 @@ and that machine had not stopped meanwhile. No message was harmed.
 
 **Cause.** After 25 ms a recovery goes on without up to 2% of the machines, by [the fence](../../docs/protocol.md#the-fence). Nor does it drain RDMA reads, or bytes behind a full window.
 
-**Still open. During a cut, the drain and the 100 ms exclude each other.** Cut a machine off for 3 s, just before a pool overflows elsewhere. Until the cut heals, that machine sees what it would in a run with no overflow, and the others cannot know whether it has sent anything.
+**Still open, by a choice between two promises. During a cut or a freeze, the drain and the 100 ms exclude each other.** Cut a machine off for 3 s, just before a pool overflows elsewhere. Until the cut heals, that machine sees what it would in a run with no overflow, and the others cannot know whether it has sent anything.
 So no fan-in can confirm within 100 ms that it has stopped and that its messages have arrived. Nor may the job be ended, since the cut is short. A recovery must therefore resume unconfirmed, as by default, or late, as with `--recovery strict`.
 
-That argument does not cover RDMA reads and bytes behind a full window on a sound network. Draining those has not been tried.
+**The fix was tried, by running with `--recovery strict`.** This bug's test then passed, in 2 of 2 runs. But with one idle machine of eight frozen for 0.3 s, a recovery took 292 and 297 ms, against 28 and 38 ms by default.
+Among a thousand busy machines some are nearly always frozen, so that default would break the 100 ms in ordinary runs, with no cut at all. The incomplete drain harms no message, since order rests on sequence numbers. So the default stays.
+
+None of that covers RDMA reads and bytes behind a full window on a sound network. Draining those has not been tried.
 
 **Test.** Expected to fail, in `tests/fault/test_open_recovery.py`:
 `test_does_not_resume_while_messages_are_in_flight`.
