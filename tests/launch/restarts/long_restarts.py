@@ -11,8 +11,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import processes
+import ssh_hosts
 from harness import SECRET, LaunchTest, wait_until
 from job_test import BUILD, SLUICE
+from restarts import test_join_restarts
 
 JOBS, AT_ONCE = 200, 50
 RANKS, MACHINES, SPARES = 6, 3, 2
@@ -88,3 +90,19 @@ class RandomFaults(LaunchTest):
         wait_until(lambda: not self.processes(), "all processes to end")
         problems = [str(job.exception()) for job in jobs if job.exception()]
         self.assertEqual(len(problems), 0, "\n\n".join(problems))
+
+
+class CutsThatNeverHeal(ssh_hosts.HostsTest):
+    """A machine that is cut off waits for 10 minutes."""
+
+    HOSTS = test_join_restarts.Losses.HOSTS
+    start_host = test_join_restarts.Losses.start_host
+    migrate = test_join_restarts.Losses.migrate
+    assert_same_image = test_join_restarts.Losses.assert_same_image
+
+    def test_machines_that_stay_cut_off_exit_with_75_and_spare_the_report(self):
+        runs = self.migrate()
+        for host in 0, 2:
+            self.plug(host, "out")
+        self.assertEqual([runs[host].process.wait(700) for host in (0, 2)], [75, 75])
+        self.assert_same_image([runs[1], *runs[3:]], [0, 2])
