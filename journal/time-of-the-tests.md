@@ -71,3 +71,22 @@ These are two whole runs of the CI with the code of 2ac3aca9, in fresh clones wi
 | second | 133 | 492 | 503 | 204 | 22.2 |
 
 **So the aim of 20 minutes is missed.** What stops it is the places that waiting tests hold, and the second ctest that freed them never passed. `make test-quick` took 146 s, against an aim of 180.
+
+## The whole of `.ci/run`
+
+**The problem.** With 1,570 release tests and no compiler cache, it took 52.4 minutes on 32 cores, and must take under 50. That run's log was not kept.
+So we timed about 1,270 of the release tests on a crowded host. They took 21,000 s, and only 6,100 s of processor time, so most cores are idle while they run.
+
+| Change | Gain by itself |
+|---|---|
+| The builds for the newest GCC, ARM and the fuzzers join those that run beside the release tests | Up to the 5 minutes that they take, as far as cores are idle |
+| `test-mpifort` and the fuzzers run beside the tests of MPICH 5, which wait | On a crowded host these took 224, 129 and 118 s, and only the longest now counts |
+| The simulator and two other long, wide tests start first | The 140 s for which `sim` ran at the end, nearly alone |
+| A wait reads only its own test's processes, and not all of `/proc` every 20 ms | Not measured |
+
+**A wrong guess.** A higher `COST` alone left the simulator last. ctest begins with the tests that others depend on, and after those it never has eight places free at once. So a short test now depends on the long ones.
+
+**Not done.** More tests at once would gain nothing, since the builds beside them now take longer than they do. Starting ASan's tests before those builds end would gain a few minutes, but those tests have the narrowest margins.
+
+**Where it stands.** In a fresh clone, on a host that others kept at a load of 60 to 130, the release tests took 196 s for those that need the whole machine, and 772 s for the other 1,571. All passed.
+The builds and the linter, which got little of that host, ended 9 minutes later. We had no idle host for a whole run.
