@@ -6,8 +6,6 @@
 
 **Cause.** The old `srun` outlived its front, and waited for the lost task. [The search for dead steps](rebooted-spare-blocks-the-next-job.md) took any living `srun` for a living job.
 
-**Fix.** An `srun` that a front has started counts as dead once that front is gone. The rerun then overlaps its step, and waits only for [the sign of its ranks](rerun-misses-old-ranks-elsewhere.md).
+**Still open.** a4e41c9d counted an `srun` as dead once its front was gone. That [let the next job start beside living ranks](next-job-overlaps-a-living-step.md), which is worse, and was undone.
 
-**Test.** `tests/launch/under_slurm/test_slurm_orphaned_step.py`.
-
-**Cost.** None.
+**Test.** `test_a_rerun_does_not_wait_behind_the_srun_of_a_killed_front` in `tests/launch/under_slurm/test_slurm_orphaned_step.py` is expected to fail.

@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include <csignal>
-#include <filesystem>
 #include <sstream>
 
 #include "launch/process/surroundings.h"
@@ -13,8 +12,6 @@
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/host_name.h"
-#include "os/process_environment.h"
-#include "os/process_state.h"
 #include "pmi/client.h"
 
 namespace sluice::launch {
@@ -70,16 +67,7 @@ int nodes_for_step(const RunOptions& options) {
   return options.keepers();
 }
 
-// A front starts its srun, which may be a site's script, as the leader of a session.
-bool has_lost_its_front(pid_t srun) {
-  if (!os::variable_of(srun, kInvitationVariable)) return false;
-  const pid_t starter = os::state_of(getsid(srun)).parent;
-  std::error_code hidden;
-  return !std::filesystem::equivalent(fmt::format("/proc/{}/exe", starter), "/proc/self/exe",
-                                      hidden);
-}
-
-// Slurm never sees the end of a step one of whose nodes has rebooted, though its job is gone.
+// Slurm never sees the end of a step one of whose nodes has rebooted, though its srun is gone.
 bool are_only_dead_steps_left() {
   const std::string own_host = os::host_name();
   const std::string own = "SrunHost:Pid=" + own_host.substr(0, own_host.find('.'));
@@ -92,7 +80,7 @@ bool are_only_dead_steps_left() {
     const std::size_t srun = std::min(step.find(own + ":"), step.find(own + "."));
     if (srun == std::string::npos) return false;
     const pid_t process = std::atoi(step.c_str() + step.find(':', srun + own.size()) + 1);
-    if (kill(process, 0) == 0 && !has_lost_its_front(process)) return false;
+    if (kill(process, 0) == 0) return false;
     is_any_dead = true;
   }
   return is_any_dead;
