@@ -107,8 +107,7 @@ Ending Front::run() {
 
 void Front::turn(Time deadline) {
   loop_.run_once(std::min({deadline, streams_due_at_, os::now() + kHeartbeatInterval}));
-  if (!options_.has_local_nodes())
-    sessions_.answer_for_other_hosts_until(coordinator_.end_of_open_leases());
+  if (!options_.has_local_nodes()) sessions_.answer_for_other_hosts_until(end_of_open_leases());
   streams_due_at_ = streams_ ? streams_->advance() : kNever;
   if (!streams_) return;
   if (options_.restarts > 0 && !streams_->can_start_input_again() &&
@@ -120,6 +119,13 @@ void Front::turn(Time deadline) {
   coordinator_.advance(os::now());
   starter_->advance(coordinator_);
   if (coordinator_.attempts() == 0 && start_notice_.take_turn(os::now())) tell_of_slow_start();
+}
+
+// Our SIGTERM stretches them to cover the grace.
+Time Front::end_of_open_leases() const {
+  const Time end = coordinator_.end_of_open_leases();
+  if (end == Time{} || interrupted_by_ != SIGTERM) return end;
+  return end + std::max(options_.grace - lease_term(options_.job.silence_limit), Duration{});
 }
 
 void Front::tell_of_slow_start() {

@@ -2,11 +2,12 @@
 # Each test runs by itself.
 
 import signal
+import time
 
 import network
 import processes
 import ssh_hosts
-from harness import LaunchTest, subject
+from harness import LaunchTest, subject, wait_until
 from open_bug import open_bug
 
 JOB = ("-n", 1, "--restarts", 1, subject(), "until", "never")
@@ -46,6 +47,18 @@ class OverSsh(ssh_hosts.SshTest):
 
     def test_the_host_is_frozen_and_the_front_is_interrupted(self):
         self.end_front_beside_a_frozen_host(signal.SIGINT)
+
+    def test_the_host_is_frozen_in_a_long_grace(self):
+        job = ("-n", 1, "--restarts", 1, "--grace", 42, subject(), "stubborn")
+        old = self.start("--hosts", network.address(0), *job)
+        rank = old.wait_ready(1)[0][0]
+        old.process.terminate()
+        wait_until(lambda: "SIGTERM: the ranks have" in old.err, "the grace")
+        time.sleep(2)  # the fuse and the rank set their timers anew
+        self.freeze(0)
+        old.process.kill()
+        old.process.wait()
+        self.assert_rerun_outwaits(rank)
 
     @open_bug("rerun-meets-ranks-that-nobody-tells-of", OVERLAP)
     def test_the_host_is_frozen_and_the_fronts_host_loses_power(self):
