@@ -89,6 +89,8 @@ ProcessState state_of(pid_t process) {
       state.expects_sigterm |= (signals >> (SIGTERM - 1) & 1) != 0;
       (line.starts_with("SigCgt:") ? state.caught_signals : state.blocked_signals) = signals;
     }
+    if (line.starts_with("SigIgn:"))
+      state.ignored_signals = std::strtoull(line.data() + line.find('\t'), nullptr, 16);
     if (line.starts_with("ShdPnd:"))
       state.pending_signals = std::strtoull(line.data() + line.find('\t'), nullptr, 16);
     if (line == "CoreDumping:\t1") state.life = Life::kDumpingCore;

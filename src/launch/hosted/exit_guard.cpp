@@ -7,6 +7,7 @@
 #include <csignal>
 #include <filesystem>
 #include <map>
+#include <thread>
 
 #include "launch/ending.h"
 #include "launch/hosted/exit_trap.h"
@@ -95,13 +96,15 @@ void ExitGuard::see_failure_through(bool is_anothers_task) {
     const bool is_all_over = options_.job.shape.nodes == 1 && have_all_tasks_ended();
     if ((is_all_over || os::now() >= deadline) &&
         std::ranges::none_of(tasks_, os::is_dumping_core, &Task::rank)) {
-      launcher_.abort(exit_code_);
+      abort_job();
       // Lest it take our exit, or that of the wrapper, for the job's end before it has read that.
       os::wait_for_input(launcher_.socket(), os::now() + kDefaultSilenceLimit);
       signal_held_wrapper(SIGKILL);
       return;
     }
-    if (os::wait_for_input(launcher_.socket(), os::now() + kLookInterval)) break;  // it has gone
+    // The launcher has gone. But under srun that may be only our PMIx bridge.
+    if (!held_ && os::wait_for_input(launcher_.socket(), Time{})) break;
+    std::this_thread::sleep_for(kLookInterval);
   }
   signal_held_wrapper(SIGCONT);
   finalize();
@@ -126,6 +129,14 @@ bool ExitGuard::has_a_task_failed() const {
 
 bool ExitGuard::have_all_tasks_ended() const {
   return !tasks_.empty() && std::ranges::all_of(tasks_, &Task::has_ended);
+}
+
+void ExitGuard::abort_job() const {
+  try {
+    launcher_.abort(exit_code_);
+  } catch (const std::exception&) {  // then only the held wrapper's death can tell it
+    return;
+  }
 }
 
 void ExitGuard::finalize() {

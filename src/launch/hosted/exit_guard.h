@@ -43,6 +43,7 @@ class ExitGuard {
   void let_filters_finish() const;
   bool has_a_task_failed() const;
   bool have_all_tasks_ended() const;
+  void abort_job() const;
   void finalize();
 
   pmi::Client& launcher_;

@@ -83,7 +83,7 @@ void UserSignals::advance(std::span<const Recipient> ranks) {
 }
 
 void UserSignals::deliver_kept(std::span<const Recipient> ranks) {
-  const std::set<Delivery> held_before = std::exchange(held_back_, {});
+  const Looks held_before = std::exchange(held_back_, {});
   for (auto kept = kept_.begin(); kept != kept_.end();) {
     auto& [signal, signalled] = *kept;
     bool is_still_owed = false;
@@ -101,14 +101,19 @@ void UserSignals::deliver_kept(std::span<const Recipient> ranks) {
 }
 
 // A program that takes the signal by sigwait() or signalfd() shows no handler. But any program
-// blocks it for a moment as it starts a thread, so one look proves nothing.
-bool UserSignals::is_ready_for(const Delivery& delivery, const std::set<Delivery>& held_before) {
+// blocks all signals for a while as it starts a thread or a child, so that takes longer to believe.
+// So does ignoring it, which a program may do only until it sets its handler.
+bool UserSignals::is_ready_for(const Delivery& delivery, const Looks& held_before) {
+  constexpr int kBlockedOnlyByTheCLibrary = 32;
   const auto [signal, program] = delivery;
   const os::ProcessState state = os::state_of(program);
   if (state.catches(signal)) return true;
-  if (!state.blocks(signal) && !os::waits_for_a_signal(program)) return false;
-  held_back_.insert(delivery);
-  return held_before.contains(delivery);
+  if (state.blocks(kBlockedOnlyByTheCLibrary)) return false;
+  if (!state.blocks(signal) && !state.ignores(signal) && !os::waits_for_a_signal(program))
+    return false;
+  const int looks = held_before.contains(delivery) ? held_before.at(delivery) + 1 : 1;
+  held_back_[delivery] = looks;
+  return looks >= (state.blocks(SIGVTALRM) || state.ignores(signal) ? 25 : 2);
 }
 
 }  // namespace sluice::launch

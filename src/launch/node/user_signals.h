@@ -37,15 +37,16 @@ class UserSignals {
 
  private:
   using Delivery = std::pair<int, pid_t>;
+  using Looks = std::map<Delivery, int>;
 
   void send(int signal, pid_t process);
   void deliver_kept(std::span<const Recipient> ranks);
-  bool is_ready_for(const Delivery& delivery, const std::set<Delivery>& held_before);
+  bool is_ready_for(const Delivery& delivery, const Looks& held_before);
   void look_at_recipients();
 
   std::set<Delivery> unconfirmed_;
-  std::set<Delivery> stuck_;      // when the recipient was last seen alive
-  std::set<Delivery> held_back_;  // kept signals that were blocked or awaited at the last look
+  std::set<Delivery> stuck_;  // when the recipient was last seen alive
+  Looks held_back_;           // for how many in a row a kept signal has been blocked or awaited
   std::map<int, std::set<pid_t>> kept_;  // for each signal, the processes that have had it
   Time started_at_ = kNever;
   Time next_look_ = kNever;

@@ -1,9 +1,11 @@
 /* The MPI program that the launcher's tests start. Its first argument says what it does. */
+#include <fcntl.h>
 #include <linux/tcp.h>
 #include <mpi.h>
 #include <netinet/in.h>
 #include <pthread.h>
 #include <signal.h>
+#include <spawn.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -200,11 +202,25 @@ static void checkpoint_on_signal(void) {
   printf("checkpoint %d on %d: %d\n", rank, (int)received_signal, sum);
 }
 
+/* The C library blocks all our signals until somebody opens the named pipe `slow`. */
+static void spawn_slowly(void) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "slow", O_RDONLY, 0);
+  pid_t child;
+  posix_spawnp(&child, "true", &actions, NULL, (char*[]){"true", NULL}, (char*[]){NULL});
+  posix_spawn_file_actions_destroy(&actions);
+}
+
 /* Takes SIGUSR1 only once the file `loaded` is there: by a "handler", in "sigwait", or by a "poll".
  */
 static void checkpoint_after_loading(const char* way) {
   printf("loading\n");
   fflush(stdout);
+  if (strcmp(way, "spawn") == 0) {
+    spawn_slowly();
+    way = "handler";
+  }
   while (access("loaded", F_OK) != 0) usleep(10000);
   sigset_t signals;
   sigemptyset(&signals);
@@ -334,8 +350,7 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "checkpoint") == 0) checkpoint_on_signal();
   if (strcmp(mode, "load-then-checkpoint") == 0) checkpoint_after_loading(argv[2]);
   if (strcmp(mode, "print-to-nobody") == 0 && is_last) print_to_nobody();
-  if (strcmp(mode, "heed-until") == 0) signal(SIGUSR1, note_signal);
-  if (strcmp(mode, "until") == 0 || strcmp(mode, "heed-until") == 0) {
+  if (strcmp(mode, "until") == 0) {
     say_ready();
     loop_until(argv[2]);
     print_sum();

@@ -1,6 +1,7 @@
 """A request for a checkpoint reaches all ranks of an attempt that can heed it, and no later one."""
 # Each test runs by itself.
 
+import os
 import signal
 import time
 
@@ -34,13 +35,16 @@ class LateHandlers(LaunchTest):
         script = ('[ $SLUICE_ATTEMPT = 1 ] && exec "$@"; echo waiting; '
                   "until [ -e go ]; do sleep 0.05; done; kill -9 $$")
         runs = [self.start("-n", 2, "--restarts", 1, "sh", "-c", script, "sh", subject(),
-                           "load-then-checkpoint", way) for way in ("handler", "sigwait", "poll")]
+                           "load-then-checkpoint", way)
+                for way in ("handler", "sigwait", "poll", "spawn")]
+        os.mkfifo(self.directory / "slow")
         for run in runs:
             wait_until(lambda run=run: len(run.lines("waiting")) == 2, "the first attempt")
             run.process.send_signal(signal.SIGUSR1)
         (self.directory / "go").touch()
-        wait_until(lambda: len(lines_of(runs, "loading")) == 6, "the second attempt")
+        wait_until(lambda: len(lines_of(runs, "loading")) == 8, "the second attempt")
         time.sleep(4)
+        self.addCleanup(os.close, os.open(self.directory / "slow", os.O_RDWR))
         (self.directory / "loaded").touch()
         for run in runs:
             self.assertEqual((run.code, run.lines("checkpoint ")), (0, CHECKPOINTS), run.err)
@@ -59,6 +63,24 @@ class LateHandlers(LaunchTest):
         wait_until(lambda: len(run.lines("loading")) == 4, "the second attempt")
         (self.directory / "loaded").touch()
         self.assertEqual(checkpoints_after_restart(self, [run], ready=2), CHECKPOINTS)
+
+    def test_it_is_not_kept_again_for_a_rank_that_ignores_it(self):
+        script = ('[ $SLUICE_ATTEMPT = 1 ] && exec env --block-signal=USR1 "$@"; trap "" USR1; '
+                  'echo waiting; until [ -e go ]; do sleep 0.05; done; exec "$@"')
+        run = self.start("-n", 1, "--restarts", 1, "sh", "-c", script, "sh",
+                         subject(), "until", "stop")
+        wait_until(lambda: run.lines("waiting"), "the wrapper")
+        run.process.send_signal(signal.SIGUSR1)
+        (self.directory / "go").touch()
+        first, _ = run.wait_ready(1)[0]
+        time.sleep(30)  # for 25 looks, of which the slowest come once a second
+        processes.send_signal([first], signal.SIGKILL)
+        wait_until(lambda: len(run.lines("ready ")) == 2, "the second attempt")
+        time.sleep(3)
+        pending = [int(processes.status(pid)["ShdPnd"], 16)
+                   for pid, name in self.processes().items() if name == "subject"]
+        (self.directory / "stop").touch()
+        self.assertEqual((pending, run.code), ([0], 0))
 
 
 class OverSsh(ssh_hosts.SshTest):
@@ -130,7 +152,8 @@ class UnderJoin(ssh_hosts.HostsTest):
 
     def test_a_spare_forgets_a_signal_that_an_earlier_attempt_has_had(self):
         self.plug(1, "out")
-        runs = self.start_hosts("sh", "-c", '[ $SLUICE_ATTEMPT = 0 ] && exec "$0" heed-until stop; '
+        runs = self.start_hosts("sh", "-c", '[ $SLUICE_ATTEMPT = 0 ] && trap "" USR1 && '
+                                'exec "$0" until stop; '
                                 'exec env --block-signal=USR1 "$0" until stop', subject())
         wait_until(lambda: list(self.processes().values()).count("sluice-output") == 3, "the hosts")
         for run in runs:

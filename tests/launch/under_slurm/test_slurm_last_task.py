@@ -40,6 +40,22 @@ class LastTask(hosted.Hosted, slurm.SlurmTest):
         processes.send_signal([run.wait_ready(2)[1][0]], SIGKILL)
         self.assertNotEqual(run.code, 0)
 
+    def test_a_wrapper_cannot_hide_a_failure_though_the_bridge_has_been_killed(self):
+        self.PROTOCOL = "pmix"
+        run = self.launch("aa", "sh", "-c", '"$@"; true', "sh", subject(), "until", "never",
+                          env={**hosted.LIBRARY, "SLUICE_GRACE": "1"})
+        victim, _ = run.wait_ready(2)[1]
+
+        def bridges():
+            return [pid for pid, name in self.processes().items() if name == "sluice-pmix"]
+
+        wait_until(lambda: [processes.status(pid).get("Threads") for pid in bridges()] == ["1"],
+                   "the bridge's goodbye")
+        processes.send_signal(bridges(), SIGKILL)
+        wait_until(lambda: not bridges(), "its end")
+        processes.send_signal([victim], SIGKILL)
+        self.assertNotEqual(run.code, 0)
+
     def test_the_cause_is_told_if_the_first_agent_is_killed_just_after_its_only_rank(self):
         """We kill it as proctrack/cgroup would. A blocked report holds it up until then."""
         os.mkfifo(self.directory / "report")
