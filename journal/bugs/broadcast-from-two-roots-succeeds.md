@@ -20,8 +20,8 @@ With the roots in the history, the next collective would fail. But a rank whose 
 The agents add them up on the tree that `MPI_Finalize` already waits for, and the job fails if the first cancels and the second does not. `MPI_Comm_free` was no place for that: it does not wait, and programs rely on that.
 
 The first sum prevents false alarms. If some rank was refused or told of a mismatch, or left out a last broadcast, the second means nothing, and the job ends as before. Such a second mistake therefore hides two roots.
-Nor do roots count in a call without data.
+Nor do roots count in a call that every rank knows to be without data, which [`MPI_Scatterv` is not](empty-scatterv-fails-finalize.md).
 
 **Test.** Those with `two_roots` in their names, in `tests/mpi/test_mistaken_calls.py`. `test_the_root_of_a_short_broadcast_does_not_wait_for_rank_0` guards against the hang.
 
-**Cost.** About twenty hashes of a word for each collective, and 16 bytes in each record of a stage. No message is added. The error comes only at the job's end, and does not name the call.
+**Cost.** About twenty hashes of a word for each collective, and 16 bytes in each record of a stage. No message is added. The error comes only at the job's end, and does not name the call: that is [an open bug](mismatched-collective-returns-success.md).

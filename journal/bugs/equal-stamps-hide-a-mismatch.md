@@ -14,7 +14,7 @@ We tried 30 bits, by making the header's urgency a field of 2 bits, but GCC 12 t
 bits from a message's length, or a longer header, which would no longer fit a lane's record of 64 bytes.
 
 **The second fix.** [The ledger of collectives](broadcast-from-two-roots-succeeds.md) has a hash of 64 bits of each call's function and lengths, which is not linear. So a mistake that passes the stamp fails the job in `MPI_Finalize`.
-An exact check would send each peer the lengths themselves, ahead of the data, which grows with the ranks for `MPI_Allgatherv`. We did not build that.
+An exact check would send each peer the lengths themselves, ahead of the data, which grows with the ranks for `MPI_Allgatherv`. We did not build that, so [the call itself still succeeds](mismatched-collective-returns-success.md).
 
 **Test.** In `mpi.hard_cases.OutOfStep`: `a_broadcast_is_not_taken_for_an_allreduce`, `blocks_of_other_lengths_with_the_same_sum_are_noticed` and `blocks_of_other_lengths_with_the_same_stamp_are_noticed`.
 

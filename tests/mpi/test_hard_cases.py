@@ -7,6 +7,7 @@ import unittest
 
 import network
 from job_test import BUILD, SANITIZED, SOURCE, JobTest
+from open_bug import open_bug
 from test_library import LIBRARY, run, sluice_run
 
 PROGRAMS = BUILD / "tests/mpi"
@@ -94,6 +95,12 @@ class OutOfStep(JobTest):
         result = job(4, 2, "out_of_step", "lengths_with_one_stamp", check=False)
         self.assertNotEqual(result.returncode, 0)
         self.assertIn("job-fatal error: the ranks disagreed", result.stderr)
+
+    @open_bug("mismatched-collective-returns-success", "^'noticed' not found")
+    def test_blocks_of_other_lengths_with_the_same_stamp_fail_the_call_itself(self):
+        result = job(4, 2, "out_of_step", "lengths_with_one_stamp", check=False)
+        self.assertNotEqual(result.returncode, 0)
+        self.assertIn("noticed", result.stdout)
 
 
 class Faults(JobTest):

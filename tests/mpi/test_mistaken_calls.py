@@ -3,6 +3,10 @@
 import subprocess
 
 from job_test import JobTest, sluice_run
+from open_bug import open_bug
+
+BY_THE_CALL = "was told by the call"
+CALL_SUCCEEDED = f"^Regex didn't match: '{BY_THE_CALL}"
 
 
 class MistakenCalls(JobTest):
@@ -22,14 +26,14 @@ class MistakenCalls(JobTest):
         self.assertRegex(self.output_of("fetch_into_operand", "same", 2),
                          f"{right}|2 refused, cells 100 and 100")
 
-    def check_two_roots(self, call, counts=(1,), ranks=4):
+    def check_two_roots(self, call, counts=(1,), ranks=4, told="was told"):
         for nodes in 1, 2:
             for count in counts:
                 output = self.output_of("two_roots", f"{call} {count} 1 1", ranks, nodes)
                 self.assertEqual(output.count("no error"), ranks, output)
                 for roots in ("0 2", "1 3") if ranks == 4 else ("0 1",):
                     job = self.result_of("two_roots", f"{call} {count} {roots}", ranks, nodes)
-                    self.assertRegex(job.stdout, "was told|sluice: deadlock", (nodes, count, roots))
+                    self.assertRegex(job.stdout, f"{told}|sluice: deadlock", (nodes, count, roots))
                     self.assertNotIn("no error", job.stdout)
                     self.assertNotEqual(job.returncode, 0)
 
@@ -47,6 +51,25 @@ class MistakenCalls(JobTest):
     def test_two_roots_in_an_intercommunicator_fail_or_wait(self):
         self.check_two_roots("scatter_across", ranks=6)
         self.check_two_roots("bcast_across", ranks=6)
+
+    @open_bug("mismatched-collective-returns-success", CALL_SUCCEEDED)
+    def test_a_broadcast_from_two_roots_does_not_return_success(self):
+        self.check_two_roots("bcast", counts=(1, 100_000), told=BY_THE_CALL)
+
+    @open_bug("mismatched-collective-returns-success", CALL_SUCCEEDED)
+    def test_a_nonblocking_or_persistent_broadcast_from_two_roots_does_not_return_success(self):
+        self.check_two_roots("ibcast", told=BY_THE_CALL)
+        self.check_two_roots("bcast_init", told=BY_THE_CALL)
+
+    @open_bug("mismatched-collective-returns-success", CALL_SUCCEEDED)
+    def test_a_scatter_from_two_roots_does_not_return_success(self):
+        self.check_two_roots("scatter", told=BY_THE_CALL)
+        self.check_two_roots("scatterv", told=BY_THE_CALL)
+
+    @open_bug("mismatched-collective-returns-success", CALL_SUCCEEDED)
+    def test_two_roots_in_an_intercommunicator_do_not_return_success(self):
+        self.check_two_roots("scatter_across", ranks=6, told=BY_THE_CALL)
+        self.check_two_roots("bcast_across", ranks=6, told=BY_THE_CALL)
 
     def test_the_line_for_two_roots_names_the_cause(self):
         self.assertIn("job-fatal error: the ranks disagreed about the root",

@@ -35,7 +35,7 @@ int main(int argc, char** argv) {
     error = MPI_Scatter(in, count, MPI_INT, out, count, MPI_INT, root, comm);
   }
   if (error || MPI_Wait(&request, MPI_STATUS_IGNORE)) {
-    puts("was told");
+    puts("was told by the call");
     fflush(stdout);
     MPI_Abort(WORLD, 1);
   }

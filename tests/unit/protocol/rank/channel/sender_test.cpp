@@ -219,14 +219,20 @@ TEST_F(Sending, NorBeforeACancelRequestThatAwaitsItsTurn) {
 }
 
 TEST_F(Sending, EagerMessageIsCancelledByItsFullNumber) {
+  room_for_packets = 0;
   const std::array sends{&send(0), &send(0)};
+  // As after four billion sends: the second serial needs more than 32 bits.
+  for (const std::uint64_t which : {0, 1}) sends.at(which)->message.serial = kFirst + which;
+  room_for_packets = SIZE_MAX;
+  pump();
+  for (const std::uint64_t which : {0, 1}) EXPECT_EQ(sent.at(which).serial(), kFirst + which);
   feed({.kind = kAck}, kFirst + 2);
   EXPECT_THROW(feed({.kind = kCancelAck}, kFirst + 2), ProtocolViolation);
   for (const std::uint64_t which : {1, 0}) {
     SendRequest& request = *sends.at(which);
     endpoint.cancel(request);
     ASSERT_EQ(pump(), Kinds{kCancel});
-    EXPECT_EQ(sent[0].amount, 1 + which);
+    EXPECT_EQ(sent[0].amount, kFirst + which);
     EXPECT_FALSE(request.done);
     feed({.kind = kCancelAck, .amount = which}, kFirst + 2);
     endpoint.cancel(request);
