@@ -11,7 +11,7 @@ the job ended, and blamed a sound machine that "could not be reached". Without t
 
 **Test.** `fault.verdict.SlowStart.machine_zero_has_only_the_descriptors_that_the_join_demands`.
 
-**Cost.** Below that limit, as with 1,000 machines and `ulimit -Hn 1024`, a machine that is lost before all links are up was [noticed late](few-descriptors-hide-a-loss-in-the-start.md) again, until a later fix.
+**Cost.** Below that limit, as with 1,000 machines and `ulimit -Hn 1024`, a machine that is lost before all links are up is [noticed late](few-descriptors-hide-a-loss-in-the-start.md) again.
 The roster's field has another name.
 
 **What failed on the way.** Nothing was tried and dropped. Demanding more descriptors in the join would have refused jobs that run well.

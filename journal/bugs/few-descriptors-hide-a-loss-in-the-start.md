@@ -1,15 +1,16 @@
-# A loss during a start was told late if machine 0 had few descriptors
+# A loss during a start is told late if machine 0 has few descriptors
 
 **Found by.** The developers, who had written it down as a limit. It was the cost of [an earlier fix](check-ins-exhaust-descriptors.md).
 
 **How it showed.** With 1,000 machines and `ulimit -Hn 1024`, or 4 and 50, a machine that lost power before all links were up was noticed only at `--join-timeout`. We ran the smaller case.
 
-**Cause.** The check-ins took a connection to every machine, so machine 0 turned them off if it had no room for that.
+**Cause.** The check-ins take a connection to every machine, so machine 0 turns them off if it has no room for that.
 
-**Fix.** The guests then check in at the join's port, as they do with `--interface`, and machine 0 hangs up after each answer. Lack of room must not pass for a loss. So machine 0 does not count time in which
-it has turned a caller away, and a guest takes even a greeting for a sign of life.
+**Still open. A fix was built and undone.** The guests checked in at the join's port, as they do with `--interface`, and machine 0 hung up after each answer. That told of the loss in time, in 12 of 12 runs.
+But each check-in then needed a whole key exchange, and so both machines awake together. An independent tester paused machine 0 and a guest in turn, for 5 or 8 s each, and the healthy start failed in 7 of 7 runs.
+Leaving each machine's own pauses out of that deadline has not been tried.
 
-**Test.** `test_a_machine_loses_power_in_a_start_while_machine_zero_has_few_descriptors` in `tests/fault/test_verdict.py`.
-`test_machine_zero_has_only_the_descriptors_that_the_join_demands` has the healthy start.
+Machine 0's `ulimit -Hn` avoids the bug if it allows an open file for each machine, two for each of its ranks, and 48 more.
 
-**Cost.** In such a start, once it has taken 5 s, machine 0 makes about one key exchange a second for each guest. A flood of strangers at its port can still put the error off until the timeout.
+**Test.** Expected to fail, in `tests/fault/test_open_verdict.py`:
+`test_a_machine_loses_power_in_a_start_while_machine_zero_has_few_descriptors`.

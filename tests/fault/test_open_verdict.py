@@ -100,6 +100,16 @@ class TellsTooLate(VerdictTest):
         job.flag("go")
         self.assert_start_fails_in_time(job.cause)
 
+    @open_bug("few-descriptors-hide-a-loss-in-the-start", UNTOLD)
+    def test_a_machine_loses_power_in_a_start_while_machine_zero_has_few_descriptors(self):
+        network = Network(4)
+        network.cut([1], FOR_GOOD_S, others=[2])
+        job = self.start(network, "late", ready="started", under=("prlimit", "--nofile=50"))
+        network.cut([2], FOR_GOOD_S)
+        strike(job.machine_pids(2), SIGKILL)
+        job.flag("go")
+        self.assert_start_fails_in_time(job.cause)
+
     @open_bug("machine-zero-lost-in-the-join", UNTOLD)
     def test_machine_zero_is_cut_off_before_a_guest_has_the_roster(self):
         network = Network(3)

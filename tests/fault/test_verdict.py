@@ -234,13 +234,8 @@ class ToldLate(VerdictTest):
         network.cut([1], FOR_GOOD_S, others=[2])
         self.lose_a_machine_at_the_start(network)
 
-    def test_a_machine_loses_power_in_a_start_while_machine_zero_has_few_descriptors(self):
-        network = Network(4)
-        network.cut([1], FOR_GOOD_S, others=[2])
-        self.lose_a_machine_at_the_start(network, under=("prlimit", "--nofile=50"))
-
-    def lose_a_machine_at_the_start(self, network, under=()):
-        job = self.start(network, "late", ready="started", under=under)
+    def lose_a_machine_at_the_start(self, network):
+        job = self.start(network, "late", ready="started")
         time.sleep(3)  # for every link that can to come up
         network.cut([2], FOR_GOOD_S)
         strike(job.machine_pids(2), SIGKILL)

@@ -1,7 +1,6 @@
 #include "launch/join/check_in.h"
 
 #include <fmt/format.h>
-#include <sodium.h>
 
 #include "base/quantity.h"
 #include "launch/net/sockets.h"
@@ -11,7 +10,7 @@ namespace sluice::launch {
 namespace {
 
 constexpr Duration kInterval = std::chrono::milliseconds(500);
-constexpr std::size_t kMostCalls = 15;  // so one is given up after 6 s or more
+constexpr std::size_t kMostCalls = 12;  // so one is given up after 6 s or more
 
 }  // namespace
 
@@ -35,11 +34,9 @@ GuestCheckIn::GuestCheckIn(const Applicant& guest, os::EventLoop& loop, Time fir
 
 void GuestCheckIn::advance(Machine& machine, Time now) {
   if (failure_) return machine.fail(failure_->cause, failure_->exit_code, now);
-  if (machine.has_all_links()) return;
-  fail_if_silent(machine, 0, last_heard_, now);
+  if (!machine.has_all_links()) fail_if_silent(machine, 0, last_heard_, now);
   if (now < next_) return;
-  // Guests that called in step would push each other out.
-  next_ = now + kInterval * (800 + randombytes_uniform(200)) / 1000;
+  next_ = now + kInterval;
   // TCP repeats ever more seldom, and would miss the end of a cut. So a call that has fallen silent
   // gets fresh ones beside it.
   SecureConnection* const call = std::exchange(answered_, nullptr);
@@ -57,13 +54,9 @@ void GuestCheckIn::dial() {
     last_heard_ = os::now();
     answered_ = &*call;
   };
-  // A machine 0 that has greeted us is alive, even if it then had no room.
-  const auto on_closed = [this, &call, dialed = os::now()](const SecureConnection::Closure&) {
-    if (call->was_greeted()) last_heard_ = std::max(last_heard_, dialed);
-  };
   try {
     call.emplace(loop_, start_connecting(machine_zero_), SecureConnection::Role::kCaller, key_,
-                 SecureConnection::Handlers{on_answer, on_closed});
+                 SecureConnection::Handlers{on_answer, [](const SecureConnection::Closure&) {}});
     call->send(message_);
   } catch (const std::system_error&) {  // one more way to go unanswered
     calls_.pop_back();

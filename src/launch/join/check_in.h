@@ -1,9 +1,7 @@
-// Tells a lost machine from a slow network, where the agents' own check-ins cannot be used: on
-// another network than the join's, of whose paths nothing is known, or if machine 0 has too few
-// descriptors for a link to every machine.
+// Tells a lost machine from a slow network, while links come up on another network than the join's.
 //
-// Once the start has become slow, each guest checks in at the join's port until all links are up.
-// A machine 0 that is short of descriptors hangs up after each answer.
+// Nothing is known of the paths there, so the agents' own check-ins cannot use them. Once the start
+// has become slow, each guest therefore checks in at the join's port until the job has started.
 #pragma once
 
 #include <list>

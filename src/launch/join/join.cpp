@@ -119,7 +119,7 @@ AgentSetup Applicant::take_place_in(const JoinRoster& roster) {
                    .listener = std::move(link_listener),
                    .grace = options.grace,
                    .start_timeout = options.start_timeout(),
-                   .has_path_to_root = roster.check_ins_use_links};
+                   .has_path_to_root = roster.can_check_in && roster.links_use_joins_network};
   setup.as_seen_here = [machine_zero = join_address, is_guest = application.node != 0,
                         stays_on_host =
                             explicit_loopback(*options.join).has_value()](os::SocketAddress seen) {

@@ -44,10 +44,12 @@ struct JoinRoster {
   // Of the job's key; random. It must stay hidden: with it, a link's handshake would confirm a
   // guess of the secret.
   std::string seed;
-  AddressExcerpt addresses;          // as machine 0 sees them
-  bool check_ins_use_links = false;  // or else the join's port: see check_in.h
+  AddressExcerpt addresses;   // as machine 0 sees them
+  bool can_check_in = false;  // every machine with machine 0, during a slow start
+  bool links_use_joins_network = true;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, addresses, check_ins_use_links)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JoinRoster, seed, addresses, can_check_in,
+                                   links_use_joins_network)
 
 // Machine 0's answer has one of these keys.
 inline constexpr const char* kRosterKey = "roster";

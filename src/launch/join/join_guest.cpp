@@ -79,7 +79,7 @@ class Guest {
     }
     AgentSetup setup = applicant_.take_place_in(*roster_);
     setup.is_late = !was_seated_in_this_call_;
-    if (!roster_->check_ins_use_links) {
+    if (roster_->can_check_in && !roster_->links_use_joins_network) {
       const Time first = os::now() + (setup.is_late ? Duration{} : CheckIns::kSlowStart);
       setup.while_starting = std::bind_front(
           &GuestCheckIn::advance, std::make_shared<GuestCheckIn>(applicant_, loop_, first));

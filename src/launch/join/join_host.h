@@ -80,7 +80,6 @@ class JoinHost {
   const RunOptions& options_;
   os::EventLoop& loop_;
   Applicant own_;
-  const bool has_room_for_all_;  // to stay connected while they check in
   const Time timeout_at_;
   std::map<NodeId, Seat> seats_;
   std::map<Door::Caller, NodeId> seat_of_;

@@ -67,7 +67,6 @@ void Door::accept_callers() {
     if (!socket) {
       // That error comes even if nobody is waiting. Only the first try is sure that somebody is.
       if (accepted > 0 || (errno != EMFILE && errno != ENFILE)) return;
-      was_full_ = true;
       strangers_.empty() ? loop_.drop_strangers() : drop_a_stranger();
       return;
     }
@@ -101,7 +100,6 @@ void Door::admit(os::FileDescriptor socket, const os::SocketAddress& address) {
 // A real caller is a stranger for a whole round trip, in which a flood can replace all the others
 // many times. If the flood has its address, or very many, a draw still lets one of its calls pass.
 void Door::drop_a_stranger() {
-  was_full_ = true;
   std::unordered_map<std::uint64_t, std::size_t> places;
   std::size_t most = 0;
   for (const auto& [caller, stranger] : strangers_)

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <set>
-#include <utility>
 
 #include "launch/net/secure_connection.h"
 #include "launch/net/sockets.h"
@@ -34,8 +33,6 @@ class Door {
   ~Door();
   // A bound that the expected callers do not raise. They must then call again if pushed out.
   void hold_strangers_to(std::size_t most);
-  // Whether a caller has found no room since this was last asked.
-  bool has_been_full() { return std::exchange(was_full_, false); }
   bool is_inside(Caller caller) const { return callers_.contains(caller); }
   // For a caller that has not closed yet.
   SecureConnection& connection(Caller caller) { return *callers_.at(caller).connection; }
@@ -75,7 +72,6 @@ class Door {
   std::map<Caller, Entry> callers_;
   std::map<Caller, Stranger> strangers_;  // oldest first
   std::string wrong_key_from_;
-  bool was_full_ = false;
 };
 
 }  // namespace sluice::launch
