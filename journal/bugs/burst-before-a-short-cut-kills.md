@@ -9,7 +9,17 @@ in 22 of 60 runs with that fix, in 5 of 60 before it, and in 4 of 4 at `1c29f27`
 
 **Fix, in part.** That fix is undone. And where datagrams pass, a cut is now timed from the last packet of any kind, such as the peer's own ping. Then 2 of 20 such jobs were ended, and 1 of 10 on the slow cable.
 
-**Still open** if no packet at all gets through for the last 1.5 s before the cut. To that link it then looks exactly like one cut of 10.9 s.
+**Still open** if no packet reaches the link for the last 1.5 s before the cut. We believed that none had crossed the cable then, but a capture showed otherwise: in runs that failed, the tree's paths were without a packet for only 9.4 to 9.6 s.
+We infer that those were bare acknowledgements, or segments behind a lost one, which the kernel does not pass on.
+
+**A fix was built, and is not merged,** since no tester has tried it. The cut began 2.6 s into the flood.
+
+| Rule | Healthy jobs ended |
+|---|---|
+| none | 5 of 10 |
+| A link that asks reads from `TCP_INFO` when its last segment came, and times the cut from then | 5 of 10, all by a link outside the tree |
+| and the tree's links tell the job of the cut by its length from the last packet | 0 of 16; but 3 of 400,000 simulated jobs outlived a fatal fault |
+| the same, but from the last segment alone, and only if that came in the silence's first 3 s | 0 of 18, and none of those simulated jobs did |
 
 **Test.** `LinkVerdict.AnswersThatAreLostBeforeAShortCutDoNotDrawItOut`.
 Expected to fail, in `tests/fault/test_open_verdict.py`:

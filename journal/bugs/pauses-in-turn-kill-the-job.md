@@ -8,9 +8,10 @@ The job failed with "was silent" or "took no data", though not in every run.
 **Cause.** Each step of a handshake then takes one turn, so the data moves again only after about six. A stall's excuses are capped, and it was fatal after 26.4 s.
 We had first guessed that greetings and pings did not count as signs of life. In a model of two links they did, and every verdict was "took no data".
 
-**Fix.** A machine that has paused during a stall blames the path only once the peer has answered a question from after that pause, or 20 s later.
+**Fix.** A machine that has paused during a stall, and has used those excuses up, blames the path only once the peer has answered a question from after that pause, or 20 s later.
 
 **What failed on the way.** Letting any late answer excuse the stall cured the model only where UDP passed.
+And at first any pause counted, so that one of 1 s put the error for a dying path off from 18 to 35 s. A tester found that, and `LinkVerdict.AShortPauseDoesNotPutOffTheVerdictOnADyingPath` tests it.
 
 **Test.** `LinkVerdict.MachinesWithoutAConnectionThatAreNeverAwakeTogetherAreOnlyDelayed`, and `test_two_machines_without_a_connection_pause_in_turn` in `tests/fault/test_false_alarms.py`.
 

@@ -14,3 +14,6 @@ and `Health::on_refused` took a peer for gone by the whole length of the run, ga
 `test_two_short_refusals_of_a_first_dial_around_a_cut_of_the_dialer` in `tests/fault/test_false_alarms.py`.
 
 **Cost.** If the dialer is cut off or paused in a start, a dead agent is told up to 10.9 s later. The refusals on both sides of a gap still count together, so two that fill 10.9 s are [a chain](chain-of-short-faults-kills.md).
+
+**What failed on the way.** At first only 250 ms of each gap counted, under any limit. A tester showed that with the limit off, a dead agent behind a deep queue was then untold after 100 s, where it had taken 31 to 36.
+Now up to 5 s of a gap count under a raised limit. `LinkVerdict.RefusalsThatAreFarApartTellOfADeathEvenWithNoLimit` tests that.

@@ -12,7 +12,10 @@ The firewall lets that pass, and the queue has no more room for it than before.
 **Cost.** None that we could measure. Healthy jobs ran on in 12 of 12 runs behind floods of 1.5 to 3 times a cable's rate: with queues of 2 and 4 KB, of 4 and 8 packets, and of 12 KB with jumbo frames. So did two behind this limit whose long packets were dropped for 9.5 s.
 A limit that counts UDP's bytes, or whose burst is too few wagons of a length that the path passes, [still hides the path](dead-path-behind-a-deep-queue.md).
 
-**What failed on the way.** An earlier fix was undone: a probe whose handshake took under 2 ms needed no train. It ended healthy jobs, as the review tells. To a train of short wagons, such a firewall looks just like a
+**What failed on the way.** At first a train without a report was followed by short wagons again. But a train that just fitted left the firewall no allowance for its report, so the path stayed hidden in 9 of 12 runs.
+Now the next length follows. The runs of healthy jobs above were made before that change.
+
+An earlier fix was undone: a probe whose handshake took under 2 ms needed no train. It ended healthy jobs, as the review tells. To a train of short wagons, such a firewall looks just like a
 full queue on a fast cable, or like a policer, behind which a second tester saw that fix end 7 of 11 healthy jobs.
 
 **Test.** `LinkVerdict.ALimitOnBurstsOfDatagramsDoesNotHideADeadPath`, and `test_a_path_passes_no_data_behind_a_limit_on_udp` in `tests/fault/test_verdict.py`.

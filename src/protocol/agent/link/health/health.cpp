@@ -429,7 +429,8 @@ Time Health::too_stalled_at() const {
   if (silence_.since() + kLongestWait < usual) usual = latest;
   Time last_excuse = context_.congestion.last_sign();
   // Machines that pause in turn need a turn for each step of a handshake.
-  if (woke_at_ > std::max(stall_.since(), last_asked_))
+  const bool is_out_of_excuses = stall_.reaches(length) == latest;
+  if (is_out_of_excuses && woke_at_ > std::max(stall_.since(), last_asked_))
     last_excuse = std::max(last_excuse, woke_at_);
   const Time excused =
       std::clamp(last_excuse + kAfterCongestion, usual, usual + kLongestStarvation);

@@ -11,12 +11,15 @@ namespace sluice::link {
 
 class Refusals {
  public:
-  explicit Refusals(const SilenceLimit& limit) : run_(limit.with_slack()) {}
+  explicit Refusals(const SilenceLimit& limit)
+      : run_(limit.with_slack()),
+        counted_of_gap_(
+            std::clamp((limit.chosen - SilenceLimit{}.chosen) / 4, kDialInterval, kLongestWait)) {}
 
   void add(Time dialed, Time now) {
     const Duration untried = now - std::exchange(last_refused_, now);
-    // A little of each gap counts, so that even dials that are always far apart come to an end.
-    if (untried > kShortestOutage) run_.excuse(untried - kDialInterval);
+    if (untried > std::max(kShortestOutage, counted_of_gap_))
+      run_.excuse(untried - counted_of_gap_);
     run_.expect(true, now);
     last_dialed_ = std::max(last_dialed_, dialed);
   }
@@ -29,6 +32,8 @@ class Refusals {
 
  private:
   Silence run_;
+  // A deep queue spaces all dials out, so as much of that counts as the limit has room for.
+  Duration counted_of_gap_;
   Time last_refused_{};
   Time last_dialed_ = Time::min();
 };

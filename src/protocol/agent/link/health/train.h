@@ -44,9 +44,10 @@ class TrainMaker {
   // One that takes as much room in a queue as a packet of TCP that carries so many bytes.
   Train make(std::size_t packet_bytes) {
     const std::size_t room = packet_bytes + kTcpHeaders;
-    // If no report comes, the wagons may have been too long for the path themselves.
-    wagon_bytes_ = std::exchange(next_wagon_bytes_, kShortestWagon);
+    wagon_bytes_ = next_wagon_bytes_;
     if (wagon_bytes_ > std::min(kLongestWagon, room / 2)) wagon_bytes_ = kShortestWagon;
+    // No report comes if the wagons are too long for the path, or have left no allowance for it.
+    wagon_bytes_ == kShortestWagon ? keep_length() : try_longer_wagons();
     const std::size_t needed = room / wagon_bytes_ + 1;
     // A third more, so that chance losses do not pass for a full queue.
     const std::size_t spare =

@@ -260,6 +260,36 @@ TEST(LinkVerdict, RefusalsAroundACutDoNotAddUpUnderARaisedLimit) {
   }
 }
 
+TEST(LinkVerdict, RefusalsThatAreFarApartTellOfADeathEvenWithNoLimit) {
+  FakeNetwork network;
+  LinkConfig config = FakeNetwork::config_of(0);
+  config.silence_limit.chosen = SilenceLimit::kOff;
+  network.restart(config);
+  network.open_both(LinkWatch::kAlways);
+  network.run(1s);
+  network.b->is_paused = network.b->refuses = true;
+  network.reset_connections();
+  for (int turn = 0; turn < 16; ++turn) {
+    network.a->is_cut = turn % 2 == 1;
+    network.run(network.a->is_cut ? 3s : 300ms);
+  }
+  EXPECT_EQ(network.a->records.losses.size(), 1u);
+}
+
+TEST(LinkVerdict, AShortPauseDoesNotPutOffTheVerdictOnADyingPath) {
+  FakeNetwork network;
+  network.open_both(LinkWatch::kAlways);
+  network.run(1s);
+  network.a->drops_long_writes_until = network.now + 1h;
+  network.a->send(8000);
+  network.run(15s);
+  network.a->is_cut = network.b->is_cut = network.a->is_paused = true;
+  network.run(1s);
+  network.a->is_paused = false;
+  network.run(10s);
+  EXPECT_EQ(network.a->records.losses.size(), 1u);
+}
+
 TEST(LinkVerdict, MachinesWithoutAConnectionThatAreNeverAwakeTogetherAreOnlyDelayed) {
   for (const bool passes_datagrams : {true, false}) {
     for (Duration turn = 2s; turn <= 9100ms; turn += 710ms) {
