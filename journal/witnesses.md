@@ -43,4 +43,4 @@ The aim was a million seeds for each change by itself. A host with a load of 50 
 The simulator seldom draws such chains, so it shows that no harm was done, and the unit tests show the gain. With the third row's code, an independent checker ran 71 real jobs with 121 faults.
 None was ended wrongly, and one survived the cut of 16.5 s. With the fourth row's code that cut was fatal in 4 of 4 runs.
 
-The later rule for [an idle link whose own machine is cut off](bugs/short-cuts-add-up-on-an-idle-link.md) has had no run of its own.
+With the later rule for [an idle link whose own machine is cut off](bugs/short-cuts-add-up-on-an-idle-link.md), the first 550,000 seeds passed.

@@ -7,7 +7,7 @@ rank 0 still ran. The other two exited with 0. The third failed after 20 s (its 
 has failed. A further exchange would only have a last message of its own.
 
 **Fixed for a stop,** which loses no message. The stopped machine had judged its own pause at once, while the root's word waited in its socket. Now a machine that has reported its last stage reads for 0.5 s first.
-With a stop of 25 s, all three machines exit with 0.
+With a stop of 25 s, all three machines exit with 0. A tester found that with `--restarts` the codes are still 0, 0 and 75, probably because the keeper judges its own pause first. No fix has been tried for that.
 
 **Still open** for a lasting cut or a killed agent, so a script that requeues on 75 runs a finished job again. So it is for the machines below one that is stopped for over 20 s. They hear nothing until their deadline, which for them is the same run as a lasting cut.
 

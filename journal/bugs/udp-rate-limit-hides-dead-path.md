@@ -13,7 +13,7 @@ The firewall lets that pass, and the queue has no more room for it than before.
 A limit that counts UDP's bytes, or whose burst is too few wagons of a length that the path passes, [still hides the path](dead-path-behind-a-deep-queue.md).
 
 **What failed on the way.** At first a train without a report was followed by short wagons again. But a train that just fitted left the firewall no allowance for its report, so the path stayed hidden in 9 of 12 runs.
-Now the next length follows. The runs of healthy jobs above were made before that change.
+Now the next length follows. The runs of healthy jobs above were made before that change. After it, one more run of each flood ran on, but for the one with jumbo frames, which [often fails without this fix too](jumbo-flood-kills.md).
 
 An earlier fix was undone: a probe whose handshake took under 2 ms needed no train. It ended healthy jobs, as the review tells. To a train of short wagons, such a firewall looks just like a
 full queue on a fast cable, or like a policer, behind which a second tester saw that fix end 7 of 11 healthy jobs.

@@ -7,10 +7,10 @@ runs them.
 import subprocess
 import sys
 import time
-from signal import SIGCONT, SIGSTOP
+from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import processes
-from network import Network, address
+from network import TRUNKS, Network, address, run
 from open_bug import open_bug
 from recorded_job import FOR_GOOD_S, ONLY_DELAY_S, stop_for, strike
 from test_verdict import VerdictTest, tries, two_racks
@@ -233,6 +233,27 @@ class LongTrials(VerdictTest):
         flood(network, (4, 5), mbit=7, seconds=60)
         job.flag("go")
         self.assert_runs_on(job, 60)
+
+    @open_bug("jumbo-flood-kills", ENDED)
+    def test_a_flood_in_a_queue_of_one_jumbo_frame(self):
+        for _ in tries(4):
+            network = Network(6, mtu=9000, far_rack=[1, 3, 5])
+            job = self.start(network, "alltoall", 30_000, 10**9, machines=4, grace=1)
+            network.throttle(40, 12_000)
+            flood(network, (4, 5), mbit=60, seconds=30)
+            time.sleep(1)
+            job.flag("go")
+            self.assert_runs_on(job, 29)
+
+    @open_bug("limit-on-packets-ends-a-healthy-job", ENDED)
+    def test_a_firewall_passes_100_packets_a_second(self):
+        network = two_racks(12)
+        job = self.start(network, "alltoall", 60_000, 10**9, grace=1)
+        for trunk in TRUNKS:
+            run("nft", f"add rule bridge faults forward iifname {trunk} "
+                "limit rate over 100/second burst 10 packets drop")
+        job.flag("go")
+        self.assert_runs_on(job, 80)
 
     @open_bug("own-queue-for-udp-kills", ENDED)
     def test_udp_has_a_queue_of_its_own_on_250_kbit(self):
