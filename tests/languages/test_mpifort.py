@@ -83,11 +83,15 @@ class Compiling(JobTest):
             "subroutine s(n)\nuse mpi\nreal a(n), b(n)\ncall fill(a)\nb = cshift(a + 1, 1)\n"
             "call MPI_Isend(b, n, MPI_REAL, 0, 0, i, j, k)\nend\n"
         )
-        for text in row_without_mpi, whole_arrays:
+        for text, *added in (
+            [row_without_mpi],
+            [whole_arrays.replace("fill(a)", "fill(n)\ncall random_number(a)")],
+            [whole_arrays, "-fno-tree-pta"],  # `fill` may start a request on the local array
+        ):
             for level in "-O2", "-Ofast":
                 self.assertEqual(
                     self.object_of(text, level),
-                    self.object_of(text, level, compiler=(GFORTRAN, f"-I{BUILD}/include")),
+                    self.object_of(text, level, compiler=(GFORTRAN, f"-I{BUILD}/include", *added)),
                 )
 
     def test_no_option_is_added_that_would_spoil_a_section_of_strings(self):

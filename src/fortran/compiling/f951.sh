@@ -87,8 +87,11 @@ if wishes -fno-inline-arg-packing; then
   refuse_if_need_be
 fi
 if wishes -fno-stack-arrays; then set -- "$@" -fno-stack-arrays; fi
-# The linker would put new code in the place of the object, and lose its notes.
-if [ -s "$work/notes" ]; then case " $*" in *" -flto"*) set -- "$@" -fno-lto ;; esac; fi
+if wishes -fno-tree-pta; then set -- "$@" -fno-tree-pta -fno-ipa-pta; fi
+# The linker would put new code in the place of the object, with its own options and without the notes.
+if [ -s "$work/notes" ] || wishes -fno-tree-pta; then
+  case " $*" in *" -flto"*) set -- "$@" -fno-lto -fno-whole-program ;; esac
+fi
 # A PIE of that model cannot otherwise reach the common blocks in our library.
 case " $* " in *" -mcmodel=large "*)
   if [ "$(uname -m)" = x86_64 ] && grep -aqE "mpipriv|mpifcmb" "$work/listing"; then set -- "$@" -fPIC; fi

@@ -27,6 +27,32 @@ $3 == "_gfortran_internal_pack" && ($1 in fault || array_of($1) in is_polymorphi
 
 /^}/ { split("", copy_needs) }
 
+# ---- gfortran tells its optimiser that no procedure keeps the address of an argument that is not TARGET.
+# MPI_Wait then seems unable to touch a local variable, which may stay in a register across it.
+# Without points-to analysis, any call may touch any variable whose address was taken.
+
+# Any call may touch a module's variable, or what a dummy argument stands for. Values are never read again.
+function may_be_local(address) {
+  if (address !~ /[a-z]|^D\./ || address ~ /_MOD_/) return 0
+  return address ~ /^&[^*@]*$/ || dummy_of(address) !~ /^[1-9]/
+}
+
+# The modules declare their buffers TARGET.
+function may_keep_address(call, place) {
+  if (!(call in rows)) return 1
+  return takes_no_descriptors(call) && (call ~ /address/ ? place == 1 : rows[call] !~ / uses/ && rows[call] ~ " " place "[ws]?( |$)")
+}
+
+{
+  for (nth = 1; select_call(nth); nth++) {
+    for (place = split_addresses(call_text, arguments); place > 0; place--) {
+      if (may_be_local(arguments[place]) && may_keep_address(without_underscores(callee), place)) {
+        callee_needs[plain_name(callee), "-fno-tree-pta"] = 1
+      }
+    }
+  }
+}
+
 function may_reach_mpi(name) { return !(name in definitions) || name in calls_outside }
 
 END {

@@ -1,0 +1,22 @@
+# The optimiser keeps a local Fortran buffer in a register across MPI_Wait, so NAS CG is wrong with gfortran 16
+
+**Found by.** An independent tester of the clients.
+
+**How it showed.** Unchanged CG of NPB 3.4.1, class W, failed its verification on 4 ranks and exited with 0. It calls `MPI_Irecv` on a local array under `mpif.h`, then `MPI_Wait`, and reads the array.
+A table of variables and calls then showed that gfortran 12 is wrong too, from `-O1` on: with persistent requests, windows and `MPI_BOTTOM`. With the modules it takes a wrapper of the program's own.
+The standard asks for `asynchronous` here, which older programs lack.
+
+**Cause.** gfortran tells its optimiser that no procedure keeps the address of an argument, unless an interface says `target`. So `MPI_Wait` seems unable to touch the array, and CG read it before that call.
+
+**Fix.** A source gets `-fno-tree-pta -fno-ipa-pta` if it gives the address of a local variable to a procedure that may keep it for MPI (`options.awk`). Every call may then touch every variable whose address was taken.
+
+**What failed.**
+
+- `-fno-tree-sra` turns off the pass that moved CG's read, and cured `MPI_Irecv`. Persistent requests stayed wrong with both compilers.
+- With `-flto -fipa-pta`, 18 of 55 cases stayed wrong with gfortran 12, so such a source also gets `-fno-lto`. That had made links with `-fwhole-program` fail, and now comes with `-fno-whole-program`.
+- Automatic arrays looked safe in the table, but are not: with `-Ofast`, one whose length became a constant by inlining kept its old value.
+
+**Test.** `languages.optimised_buffers.OptimisedBuffers`. Without the fix, 24 of its 55 cases under `mpif.h` are wrong at `-O1` with gfortran 12, and 36 with 16.
+
+**Cost.** Those sources lose points-to analysis and link-time optimisation. Seven NAS kernels of class W, with gfortran 12, `-O3` and one rank, took 0.86 to 1.16 times their former CPU time,
+in one run each on a busy host, which cannot show a smaller change. Sources that plain `gfortran` compiles [get no option](fortran-mpichs-binary-escapes-the-checks.md).
