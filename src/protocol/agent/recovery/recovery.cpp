@@ -231,7 +231,10 @@ void Recovery::gather_and_decide(Time now) {
   if (other_root_report_ && other_root_report_->body.epoch == epoch_) {
     evidence.merge(other_root_report_->evidence);
   }
-  if (2 * evidence.confirmed.size() < job_.shape.nodes) outnumbered_at_ = now;
+  // One silent child can hide half of the job.
+  if (2 * evidence.confirmed.size() < job_.shape.nodes && root->lacks_most_children()) {
+    outnumbered_at_ = now;
+  }
   const bool may_fence = now >= stopped_at_ + limits_.fence_timeout;
   const std::size_t most = may_fence ? limits_.largest_fence(job_) : 0;
   // This needs no deadline, since a stopped machine wakes every few milliseconds.
