@@ -127,8 +127,10 @@ bool TcpSender::advance(Time now, RankConnections::Outlook& outlook) {
   }
   for (auto outlet = outlets_.begin(); outlet != outlets_.end();) {
     announce_overdue(*outlet, now);
-    // No farewell can be written during a stop.
-    if (now >= deadline_of(*outlet) && connections_.job_is_stopped()) outlet->last_used = now;
+    // No farewell can be written during a stop, and a long one must not keep waking the rank.
+    constexpr Duration kRestInAStop = std::chrono::milliseconds(100);
+    if (now >= deadline_of(*outlet) && connections_.job_is_stopped())
+      outlet->last_used = now + kRestInAStop;
     if (outlet->is_given_up || now >= deadline_of(*outlet)) {
       if (!outlet->is_given_up) {
         outlet->writer.bid_farewell();
