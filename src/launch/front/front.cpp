@@ -121,10 +121,10 @@ void Front::turn(Time deadline) {
   if (coordinator_.attempts() == 0 && start_notice_.take_turn(os::now())) tell_of_slow_start();
 }
 
-// Our SIGTERM stretches them to cover the grace.
+// Our SIGTERM stretches them to cover the grace, and so may a keeper's own.
 Time Front::end_of_open_leases() const {
   const Time end = coordinator_.end_of_open_leases();
-  if (end == Time{} || interrupted_by_ != SIGTERM) return end;
+  if (end == Time{} || (interrupted_by_ != SIGTERM && !is_any_machine_terminated_)) return end;
   return end + std::max(options_.grace - lease_term(options_.job.silence_limit), Duration{});
 }
 
@@ -169,6 +169,7 @@ void Front::on_word(KeeperId keeper, Word word, const Message& body) {
       return streams_->on_output(keeper, coordinator_.machine_of(keeper), switchboard_.line(keeper),
                                  body);
     case Word::kTerminated:
+      is_any_machine_terminated_ |= coordinator_.machine_of(keeper).has_value();
       return coordinator_.on_terminated(keeper, body.get<bool>(), os::now());
     case Word::kStopped:
       return coordinator_.on_stopped(keeper, body.get<StopRequests>(), os::now());
@@ -257,6 +258,7 @@ void Front::begin_attempt() {
     starter_->before_restart();
   }
   machine_zeros_report_.clear();
+  is_any_machine_terminated_ = false;
   streams_->rewind_inherited_files();
   Orders orders{.attempt = coordinator_.attempts() - 1,
                 .seed = random_bytes(32),

@@ -76,6 +76,7 @@ class Front : private Coordinator::Port {
   std::vector<Whereabouts> whereabouts_;  // by keeper
   std::string machine_zeros_report_;
   std::vector<Time> heard_at_ = std::vector<Time>(options_.keepers());
+  bool is_any_machine_terminated_ = false;  // in this attempt
   Time orphans_due_by_ = kNever;
   std::set<int> signals_for_next_attempt_;
   std::map<int, Time> keepers_signals_;

@@ -49,11 +49,25 @@ class OverSsh(ssh_hosts.SshTest):
         self.end_front_beside_a_frozen_host(signal.SIGINT)
 
     def test_the_host_is_frozen_in_a_long_grace(self):
-        job = ("-n", 1, "--restarts", 1, "--grace", 42, subject(), "stubborn")
+        self.freeze_in_a_long_grace(lambda old: old.process.terminate())
+
+    def test_the_host_is_frozen_in_the_grace_after_its_keepers_sigterm(self):
+        def terminate_keeper(_):
+            keepers = [pid for pid, name in self.processes().items() if name == "sluice-keeper"]
+            processes.send_signal(keepers, signal.SIGTERM)
+
+        self.freeze_in_a_long_grace(terminate_keeper, grace=60, front_dies_first=True)
+
+    def freeze_in_a_long_grace(self, terminate, grace=42, front_dies_first=False):
+        job = ("-n", 1, "--restarts", 1, "--grace", grace, subject(), "stubborn")
         old = self.start("--hosts", network.address(0), *job)
         rank = old.wait_ready(1)[0][0]
-        old.process.terminate()
+        terminate(old)
         wait_until(lambda: "SIGTERM: the ranks have" in old.err, "the grace")
+        if front_dies_first:
+            time.sleep(2)  # the keeper tells it of the signal
+            old.process.kill()
+            time.sleep(20)  # the keeper finds it dead, and stretches the lease
         time.sleep(2)  # the fuse and the rank set their timers anew
         self.freeze(0)
         old.process.kill()
