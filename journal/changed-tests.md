@@ -652,7 +652,21 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | NR55 | The dead launcher's test has moved, and also reads the report (34fa4770) | **It had lost its explicit 30 s,** which bf6222fc has restored. |
 | NR56 | Marks of open bugs are off in `test_misjudged`, `test_namesake`, `test_hydra_sound_jobs`, `test_shared_offsets`, `test_shells_pipe`, `test_slurm_defaults` and the watch of `test_true_ending` | **Sound.** Their bodies are unchanged. |
 | NR57 | `test_descriptor_numbers.py` reads threads.md (51cccaa1) | **Sound.** The sentence has moved, and the comparison is the same. |
-| NR58 | The tests' Slurm cluster now kills its own `slurmstepd` at its end. One outlived a cancelled step in 7 of 8 runs whose assertions had passed | **Not reviewed yet.** |
-| NR59 | The lasting cuts of `test_join_restarts.py` heal before the test expects 75; the untethered rank of `test_leases.py` holds the fuse open; `test_slurm_ports.py` uses `sbatch`; `test_cold_network.py` kills a launcher only once its other jobs have started; a time limit in `test_slurm_late_effects.py` is 90 s and not 30; two tests of late shutdowns skip after a stall | **Not reviewed yet.** |
-| NR60 | After their review, the nonblocking sum's test allows 24 stalls and not 14 but can fail on a busy host, the pausing reader's no longer skips, and the dead launcher's has its 30 s again | **Not reviewed yet.** |
-| NR61 | `hosted.py` gives agents [5 s to leave](steady-tests.md#agents-that-outlive-another-launcher) after their launcher, where it gave none | **Not reviewed yet.** |
+| NR58 | The tests' Slurm cluster now kills its own `slurmstepd` at its end. One outlived a cancelled step in 7 of 8 runs whose assertions had passed | **Sound.** It runs after each test's own check for leftovers, and kills only processes named `slurmstepd` in the test's network. A process of Sluice that stays still fails the test. |
+| NR59 | The lasting cuts of `test_join_restarts.py` heal before the test expects 75; the untethered rank of `test_leases.py` holds the fuse open; `test_slurm_ports.py` uses `sbatch`; `test_cold_network.py` kills a launcher only once its other jobs have started; a time limit in `test_slurm_late_effects.py` is 90 s and not 30; two tests of late shutdowns skip after a stall | **Mixed.** The fuse, `sbatch` and the cold network are sound: each forces its case, and no assertion changed. The 90 s were looser and needless, since that job also ends within 23 s; 0333296e restores 30. The lasting cuts are **looser, because the product changed:** a machine that is cut off now waits 10 minutes (restarts-at-the-edges). d5f2f2a4 puts the unhealed form into `make test-restarts`, where it passed. The healed form found old-news-keeps-a-cut-off-keeper-waiting. For the skips, see the next two rows. |
+| NR60 | After their review, the nonblocking sum's test allows 24 stalls and not 14 but can fail on a busy host, the pausing reader's no longer skips, and the dead launcher's has its 30 s again | **Two were looser; 0cbb2dcc restores them.** The sum had 24 stalls, eight tries and a skip, and now has 14, one try and none. The pausing reader did still skip, and no longer does. The dead launcher's test is sound. |
+| NR61 | `hosted.py` gives agents [5 s to leave](steady-tests.md#agents-that-outlive-another-launcher) after their launcher, where it gave none | **Too wide; narrowed in 0333296e.** After a failure an agent has its own session and may learn of the end only from its launcher's exit, so the old test demanded an order that nothing enforces. The 5 s now apply only then. That this race was the one failure is still inferred. |
+| NR62 | `shut_down_rank_first` skips after a stall | **It was looser,** since a slow Sluice could earn the skip. Since 0333296e only the test's own lateness can, when its second signal falls outside the documented 2 s. The skip in `test_who_asked.py` also measures only the test. |
+| NR63 | The test of SIGTERM after the last script skipped after a stall | **Looser, and it hid a bug.** c593f1d1 also dropped its wait of 1 s. Of 13 delays from 0 to 2.1 s, one of 1.96 s gave a finished job the code 143. The bug (late-sigterm-fails-finished-scripts) is fixed, the skip is gone, and the wait is back. |
+| NR64 | `launch.binding` runs alone | **Sound.** Its limits and assertions are unchanged, and it needs exactly one busy core, which only a quiet machine gives. That a rank leaves its core when all are crowded is not promised, and is not tested. |
+| NR65 | `test_report.py`: the pretended step has what `srun` sets (0bdbabcd) | **As strict.** |
+| NR66 | A test of a repeat beyond 64 MiB is back (a2c6b953) | **Stricter than none.** It demands an error, where the deleted one wanted the repeat dropped. |
+| NR67 | Waits poll only a test's own processes, and tests and builds run in another order (1d87bf7d, bd94c407) | **As strict.** The check for leftovers still reads all of `/proc`. |
+| NR68 | The forgotten connection's scene has lanes off (040f9fe2) | **As strict** for that connection. It no longer covers that fault with lanes on. |
+| NR69 | `test_kept_signals.py`: the spare's test demands that no signal is pending, where it demanded that no rank dies (b2d4aec3) | **The assertion is as sharp, but the workload was looser,** and hid a bug. Its first attempt ignores the signal again (3ef0544a). That form passes even with that bug, which has a test of its own. |
+| NR70 | Two roots and equal stamps may fail only in `MPI_Finalize` (aca28cc0) | **Looser.** c639a7cc brings the old assertions back as expected failures. |
+| NR71 | The unit tests of cancels, and a planted bug, follow the serials (9cb86cc9) | **As strict, but for the sender's,** which c639a7cc restores. |
+| NR72 | Two tests that have lost their marks skip under sanitizers (3a3af3f5) | **As strict,** since the mark skipped them too. |
+| NR73 | The test of a parent that is cut off with the collector is replaced (92378fcb) | **As strict or stricter** in what it asserts. Its cut is longer, which was not called for. |
+| NR74 | The test of a machine 0 with few descriptors is an expected failure again (574f40c8) | **Weaker:** one machine's line suffices. Restore all three with the fix. |
+| NR75 | The test of which sources get `mpifort`'s options (5c7020da), and that of an orphaned step, which is an expected failure again | **Not reviewed yet.** |

@@ -18,15 +18,17 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A program can replace a descriptor of ours between our check and our use](descriptor-replaced-between-check-and-use.md) | K20 | open |
 | [On some file systems, half an atomic write can be read after a rename](moved-file-loses-its-torn-note.md) |  | open |
 | [A Fortran request on the compiler's copy of points%x loses its data with no error, if its procedure could have waited for it](fortran-stack-copy-beside-a-wait.md) | K2 | open |
+| [A rerun can start beside old ranks if nobody is left to tell of them](rerun-meets-ranks-that-nobody-tells-of.md) |  | open |
+| [A mismatched collective returns success, and only `MPI_Finalize` fails](mismatched-collective-returns-success.md) | K7 | open |
+| [After a loss within an ordered write, survivors cannot save through the shared pointer](ordered-write-still-blocks-the-save.md) |  | open |
 | [Under another launcher, ranks that all leave by `_exit(0)` hide a failure](all-ranks-vanish-with-0.md) | K8 | open |
 | [The job exits with 0 although a filter has failed, if the wrapper collects it with a bare `wait`](collected-filter-fails-unnoticed.md) | K9 | open |
 | [Under another launcher, a failure before `MPI_Init` left the last job's report](hosted-early-crash-keeps-old-report.md) | K13 | open |
 | [Short faults that leave two machines no contact end a healthy job](chain-of-short-faults-kills.md) | K48 | open |
-| [Two machines that pause in turn end a healthy job once their connection is reset](pauses-in-turn-kill-the-job.md) | K48 | open |
 | [Short faults that pass pings but no data add up, even on two machines](faults-of-tcp-add-up.md) | K48 | open |
 | [Short faults of one machine or path add up if the gaps between them are tiny](faults-with-short-gaps-add-up.md) | K49 | open |
 | [A queue that fills just before a short cut can end a healthy job](burst-before-a-short-cut-kills.md) | K50 | open |
-| [An agent that gets no processor is taken for lost by other machines](starved-agent-kills-job.md) | K53, K103 | open |
+| [An agent that gets no processor is taken for lost by other machines](starved-agent-kills-job.md) | K53, K103, K122 | open |
 | [Without UDP, severe congestion behind a deep queue ends a healthy job](dials-fill-a-deep-queue.md) | K54 | open |
 | [Without UDP, a flood in a short queue ends a healthy job](flood-without-udp-kills.md) | K54 | open |
 | [Congestion ended a healthy job where UDP has a queue of its own](own-queue-for-udp-kills.md) | K54 | open |
@@ -40,20 +42,22 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under mpif.h, a name of SELECT RANK is refused even if it is contiguous when it runs](contiguous-select-rank-is-refused.md) |  | open |
 | [MPICH 5's `mpiexec` dies of SIGPIPE at the end of a short job](mpich-5s-mpiexec-dies-of-sigpipe.md) | K45 | open |
 | [A restarted job that is right exits with 1 if it prints all its earlier lines again](resumed-job-taken-for-a-repeat.md) |  | open |
-| [Two short refusals add up in a start, or with no silence limit](refusals-add-up-in-a-start.md) |  | open |
 | [On an overlay, a file that was deleted and restored was still refused as torn](restored-file-inherits-a-torn-note.md) |  | open |
 | [mpifort refuses points%x for a procedure that leaves a request on it only under a condition](fortran-untaken-request-is-refused.md) |  | open |
 | [A look at a log that is open for reading and writing prevents a restart](look-at-an-inherited-log-forbids-the-restart.md) |  | open |
+| [A flood in a queue of one jumbo frame ends a healthy job](jumbo-flood-kills.md) |  | open |
+| [Congestion alone ends a job behind a limit on packets](limit-on-packets-ends-a-healthy-job.md) |  | open |
+| [Under Slurm, a node that is unreachable at the start fails the job in spite of a spare](slurm-start-fails-despite-a-spare.md) |  | open |
 | [Restarts at a job's edges](restarts-at-the-edges.md) | K30 | open |
-| [Under another launcher, a stopped agent is left behind if its ranks are killed first](stopped-agent-outlives-its-ranks.md) | K32 | open |
+| [Under another launcher, a stopped agent is left behind if its ranks are killed first](stopped-agent-outlives-its-ranks.md) | K32, K115 | open |
 | [Where Slurm allows no further step, rank 0's input still waits for the reader of the output](lent-input-waits-without-a-step.md) | K44 | open |
 | [A wait after a late cancel of a long send needs the receiver](wait-after-late-cancel-of-long-send.md) | K31 | open |
 | [Without the PMIx launcher's folder, a script's second program is not refused](second-program-without-a-pmix-folder.md) | K33 | open |
 | [`MPI_Init` can hang on a thread that a plugin's constructor waits for](init-hangs-beside-a-constructor.md) | K34 | open |
 | [A rank crashes if an allocation fails while OpenSSL starts](openssl-crashes-without-memory.md) | K35 | open |
 | [With `LD_AUDIT`, a library with much thread-local storage cannot be loaded](recipe-breaks-large-static-tls.md) | K36 | open |
+| [In an allocation, a rerun waited for ever behind a killed front's `srun`](slurm-rerun-waits-behind-orphaned-srun.md) |  | open |
 | [A path that passes no data is found late behind a deep queue](dead-path-behind-a-deep-queue.md) | K68, K83 | open |
-| [A limit on bursts of UDP hides a dead path](udp-rate-limit-hides-dead-path.md) | K68 | open |
 | [A machine's own pauses put an error off beyond 30 s](error-late-after-own-pauses.md) | K69 | open |
 | [Under another launcher, a second fault can put the error of a lost agent's ranks beyond 30 s](lost-agents-ranks-miss-the-30-s.md) | K70 | open |
 | [A path that never opens is noticed only at the join's timeout](loss-during-start-told-late.md) | K71 | open |
@@ -63,22 +67,25 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A fault of a little over 10 s is survived](limit-is-not-10-s.md) | K65, K106 | open |
 | [A long cut that heals is survived where it looks like short faults](healed-cut-is-survived.md) | K66, K71 | open |
 | [A short pause of an agent hides a long stop of its rank](agents-pause-hides-a-long-stop.md) | K66 | open |
-| [A long cut of a fast path is survived while another path is congested](congestion-elsewhere-forgives-a-cut.md) | K66 | open |
+| [A long cut of a fast path is survived while another path is congested](congestion-elsewhere-forgives-a-cut.md) | K66, K132 | open |
 | [A long one-way cut is survived if the victim's pings stop coming](sparse-pings-excuse-a-one-way-cut.md) | K66 | open |
 | [A job runs on after both processes of `srun` have been killed](killed-srun-leaves-the-job-running.md) |  | open |
-| [Some recoveries take over 100 ms](recovery-over-100-ms.md) | K88, K89 | open |
+| [A loss during a start is told late if machine 0 has few descriptors](few-descriptors-hide-a-loss-in-the-start.md) | K71 | open |
+| [Some recoveries take over 100 ms](recovery-over-100-ms.md) | K88, K89, K124, K125 | open |
 | [A recovery waits for paused machines that it does not need](recovery-waits-for-paused-machines.md) | K90 | open |
 | [A recovery resumes before the network is drained](recovery-resumes-undrained.md) | K91 | open |
 | [A cut at the very end leaves machines with different exit codes](exit-codes-differ-at-the-end.md) | K61 | open |
 | [Under another launcher, nobody told the cause if the first two agents were lost](lost-deputy-leaves-no-line.md) | K74 | open |
-| [A parent that is cut off with the collector gets a sound machine blamed](cut-parent-blames-a-sound-child.md) | K75 | open |
 | [Under another launcher, a pause of the first agent puts the blame for a lost agent on a sound rank](paused-first-agent-blames-a-sound-rank.md) | K75 | open |
 | [On a slow network, one recovery can name twice the 2%](two-fences-on-a-slow-network.md) | K92 | open |
 | [Under another launcher, `sluice status --watch` exits with 1 after a sound job](watch-fails-a-sound-hosted-job.md) |  | open |
+| [A clock that stands still makes a recovery's time too low](standing-clock-shortens-a-recovery.md) | K93 | open |
+| [Under `--join` without restarts, a shutdown gives the program's exit code if a rank aborts first](early-abort-hides-a-shutdown-under-join.md) |  | open |
 | [A program that Sluice's `mpicc` has built can run on MPICH](mpicc-program-runs-on-mpich.md) |  | open |
 | [Some memory does not follow from the job's size](memory-outside-the-sum.md) | K94 | open |
 | [`MPI_Init` started the program's OpenSSL before the program had set it up](programs-openssl-started-too-early.md) | K96 | open |
 | [No restart follows a shutdown that a rank answers first with MPI_Abort](abort-in-a-shutdown-is-not-restarted.md) |  | fixed |
+| [No restart followed a shutdown that the program answered with MPI_Abort on another host, or under `--join`](abort-in-a-shutdown-still-not-restarted.md) |  | fixed |
 | [Output is lost once the front has gone, or has been away for 10 minutes](absent-front-loses-output.md) | K24 | fixed |
 | [`mpi_minimum_memory_alignment` was ignored](alignment-hint-ignored.md) |  | fixed |
 | [mpifort refuses an allocated pointer if any dummy pointer is aimed at a component](allocated-pointer-is-refused-beside-a-view.md) |  | fixed |
@@ -104,17 +111,22 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [With gfortran 12 or 13, g%z%im sends other numbers through a type-bound procedure](complex-part-through-a-bound-procedure.md) |  | fixed |
 | [With gfortran 12 or 13, g%z%im sent other numbers through a procedure of the program](complex-part-through-a-wrapper.md) |  | fixed |
 | [A complex product that overflowed became NaN](complex-product-loses-infinity.md) |  | fixed |
+| [The report missed a connection that was lost under a push](connection-lost-under-a-push-not-counted.md) | K112 | fixed |
 | [A torn file in an overlay's lower layer was read without an error](copy-up-drops-a-torn-note.md) |  | fixed |
 | [Under `srun`, a crash of the first node's only rank left no line](crash-of-rank-0-leaves-no-line-under-srun.md) |  | fixed |
 | [A start on a crowded host failed, because an agent took its own slowness for a stop](crowded-start-is-taken-for-a-stop.md) |  | fixed |
+| [The report blamed a sender for a collector that was cut off](cut-collector-gets-a-sender-blamed.md) | K109 | fixed |
+| [A parent that is cut off with the collector gets a sound machine blamed](cut-parent-blames-a-sound-child.md) | K75 | fixed |
 | [A window showed bytes that had not been authenticated](damaged-bytes-show-in-a-window.md) | K82 | fixed |
 | [Under Slurm, a dead spare failed the start](dead-spare-fails-the-start.md) |  | fixed |
 | [A dead spare turned Slurm's SIGTERM into lost machines](dead-spare-turns-sigterm-into-lost-machines.md) |  | fixed |
 | [The deadlock notice denied that a larger pool would help](deadlock-notice-denies-that-a-pool-helps.md) |  | fixed |
 | [The manual gave a wrong first number for the library's descriptors](descriptors-below-documented-range.md) |  | fixed |
 | [`MPI_Win_detach` returned while a get was still reading the memory](detach-leaves-the-server-in-the-memory.md) |  | fixed |
+| [A storm of dials choked starts on a thousand machines](dials-choke-a-cold-start.md) | K126 | fixed |
 | [A program that opens a bare `libmpi.so` gets the MPICH of its `RPATH`](dlopen-of-bare-libmpi-escapes-the-redirect.md) |  | fixed |
 | [Half an atomic write is still read by a job that had the file open, or after a rename](earlier-opening-reads-a-torn-write.md) |  | fixed |
+| [A harmless cut shortly before another machine's loss got the wrong machine named, and replaced](earlier-short-cut-gets-a-sound-machine-replaced.md) |  | fixed |
 | [One request for a checkpoint let a job outlive its launcher](early-request-turns-off-the-launcher-watch.md) |  | fixed |
 | [A spare that was started early shortened the time limit, and the job exited with 0](early-spare-shortens-the-time-limit.md) |  | fixed |
 | [Ranks that disagreed about a collective had equal stamps](equal-stamps-hide-a-mismatch.md) | K7 | fixed |
@@ -125,11 +137,14 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under another launcher, a failed sync of the report's folder leaves a report of success](failed-sync-leaves-a-report-of-success.md) |  | fixed |
 | [A fetch into its own operand is wrong on one machine](fetch-into-its-own-operand-is-wrong.md) |  | fixed |
 | [`MPI_File_open` raised a floating-point exception](file-open-raises-inexact.md) |  | fixed |
+| [With `2>&1`, a restarted filter's results counted twice, and the job exited with 0](filter-behind-2-to-1-counts-twice.md) |  | fixed |
 | [A job that has finished in time exits with 124 or 143](finished-job-meets-its-time-limit.md) |  | fixed |
 | [A finished job ran again if an idle host shut down](finished-job-runs-again-after-a-shutdown.md) |  | fixed |
 | [A forked child's `MPI_Finalize` took its rank's messages](forked-child-finalizes-the-rank.md) |  | fixed |
 | [A forked child that freed a request ended the job](forked-child-frees-a-request.md) |  | fixed |
 | [A forked child hangs in `MPI_File_close`](forked-child-hangs-closing-a-file.md) |  | fixed |
+| [mpifort refuses points%x for a procedure that waits in a statement's second call, or in a call above the request](fortran-completed-request-is-refused.md) |  | fixed |
+| [Receives into the elements of an assumed-shape argument are lost if the caller passes points%x](fortran-element-of-target-dummy-is-lost.md) |  | fixed |
 | [In Fortran, MPI_Fetch_and_op and MPI_Compare_and_swap lost a result that went to a section](fortran-fetch-loses-result.md) |  | fixed |
 | [Under mpif.h, MPI_Get and MPI_Put of a section used freed memory](fortran-get-fills-freed-copy.md) |  | fixed |
 | [MPI_Iscatterv of blocks of a packed section takes memory by the square of the field's size](fortran-iscatterv-of-blocks-exhausts-memory.md) |  | fixed |
@@ -138,6 +153,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [call post(u(2,:)) loses data with no error, unless the lost request is the last one and on the first element](fortran-only-last-request-on-a-copy-is-watched.md) |  | fixed |
 | [With -flto or across shared libraries, a Fortran fault that takes two sources moves wrong data with no error, such as, with gfortran 12, a pointer that another source points to a component of an allocatable array](fortran-pair-hidden-from-the-linker.md) |  | fixed |
 | [With a Fortran module, MPI_Put of a + 1 or of points%y was refused](fortran-put-of-expression-refused.md) |  | fixed |
+| [A request on the copy of points%x is lost if the procedure uses its argument under another name](fortran-request-under-another-name-is-lost.md) |  | fixed |
 | [Under mpif.h, sending a row of a constant array crashes the rank](fortran-row-of-a-constant-crashes.md) |  | fixed |
 | [In Fortran, a nonblocking send of up to 32 bytes from a GPU's memory crashed](fortran-short-gpu-send-crashes.md) |  | fixed |
 | [A Fortran request loses its data with no error if its buffer is the compiler's copy of points%x, handed on through two procedures, a type-bound one, or one that also waits for other requests](fortran-stack-copy-through-two-procedures.md) | K2 | fixed |
@@ -145,7 +161,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Deallocating a freed window's memory ends a Fortran job, if C or another thread freed the window](fortran-window-freed-elsewhere-ends-job.md) |  | fixed |
 | [Under mpif.h, a window or an attached buffer on a section lay in freed memory](fortran-window-on-freed-copy.md) |  | fixed |
 | [In Fortran, deallocating a buffer that has only just been attached ends the job](freeing-an-unused-attached-buffer-ends-the-job.md) |  | fixed |
-| [A short freeze excused a long cut](freeze-excuses-a-cut.md) | K93 | fixed |
+| [A short freeze excused a long cut](freeze-excuses-a-cut.md) | K109 | fixed |
 | [A frozen rank's file lock held up the next attempt](frozen-ranks-file-lock-blocks-the-restart.md) |  | fixed |
 | [A log whose disk was full for a while had a glued line, and no word of its gap](full-log-gets-a-silent-gap.md) |  | fixed |
 | [`MPI_Get_accumulate` refused an origin that was shorter than the target](get-accumulate-short-origin.md) |  | fixed |
@@ -154,23 +170,31 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A message that arrived during the capture of a CUDA graph ended the job](gpu-graph-capture-ends-job.md) |  | fixed |
 | [A datatype over a managed array and a host array ended the job](gpu-managed-beside-host-ends-job.md) |  | fixed |
 | [A send after a plain `cudaMemcpy` could carry the buffer's old data](gpu-send-overtakes-plain-copy.md) |  | fixed |
+| [After SIGTERM with a long `--grace`, a woken host still overwrote a rerun's result](grace-outlasts-the-sign-for-reruns.md) |  | fixed |
 | [Ranks on other hosts got a `TMPDIR` that only the first host has](grid-engine-tmpdir-missing.md) |  | fixed |
 | [A job with no fault reports lost connections](healthy-job-reports-lost-connections.md) |  | fixed |
 | [In a heterogeneous Slurm allocation all ranks ran on its first part](heterogeneous-allocation-uses-one-part.md) |  | fixed |
 | [`-host localhost` before each of several programs was refused](host-for-each-program-is-now-refused.md) |  | fixed |
+| [The shutdown of a job's only host gave exit code 0 if that host had two names](host-under-two-names-shuts-down-with-0.md) |  | fixed |
 | [Under another launcher, a watch gives 0 although a rank fails after `MPI_Finalize`](hosted-watch-ends-at-finalize.md) |  | fixed |
+| [An idle connection kept waking its rank during a long recovery](idle-connection-wakes-a-stopped-rank.md) |  | fixed |
 | [A cut of an idle path is told only 20 s after its next message](idle-path-cut-told-late.md) | K67 | fixed |
+| [Short cuts of an idle path ended a healthy job](idle-path-misses-short-gaps.md) |  | fixed |
 | [With gfortran 12 and a module, z%im as a buffer crashed the compiler, and no cure was named](imaginary-part-crashes-mpifort.md) |  | fixed |
 | [No rank started if Sluice's own path had a link on the front's host alone](install-path-through-symlink.md) |  | fixed |
 | [A flap of the chosen interface ended a join](interface-flap-in-join-ends-job.md) |  | fixed |
 | [With --join, ranks of two attempts ran at once](join-attempts-overlap.md) |  | fixed |
+| [With `--join --restarts`, a rerun did not wait for the ranks of a killed `sluice run`](join-restarts-rerun-does-not-wait.md) |  | fixed |
 | [With `--join` and no restarts, a shutdown gave 143 or 1](join-shutdown-gives-143.md) |  | fixed |
 | [With `--join`, a shutdown that reached the sweeper last was not outlived](join-shutdown-races-the-sweeper.md) |  | fixed |
 | [Two short faults of a machine add up if its parent is cut off between them](judges-cut-joins-two-short-faults.md) | K48 | fixed |
 | [After a lost front, a keeper leaves before the ranks' last output is saved](keeper-leaves-before-output-is-saved.md) |  | fixed |
+| [After a keeper's own SIGTERM, a woken host overwrote a rerun's result](keepers-sigterm-outlasts-the-sign.md) |  | fixed |
+| [A kept SIGUSR1 killed a program that was starting a child](kept-signal-kills-a-program-that-spawns.md) |  | fixed |
 | [A kept SIGUSR1 killed the next attempt if its handler came late](kept-sigusr1-kills-the-restart.md) |  | fixed |
 | [A job whose front was killed ran on beside its rerun](killed-fronts-job-runs-on-beside-the-next.md) |  | fixed |
 | [With `--label`, the rest of a broken line had no label](label-lost-after-a-broken-line.md) |  | fixed |
+| [SIGTERM failed a job whose scripts had all exited with 0](late-sigterm-fails-finished-scripts.md) |  | fixed |
 | [`-host localhost` before a later program moves the whole job off the scheduler's hosts](later-localhost-takes-the-whole-job.md) |  | fixed |
 | [The later of two equal receives got a message, and the earlier was then cancelled](later-receive-passes-an-aimed-one.md) |  | fixed |
 | [Jobs that run within one Slurm step share a report's name](launches-in-one-step-share-a-report.md) |  | fixed |
@@ -179,6 +203,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [With --restarts, a long checkpoint was killed within its grace](long-checkpoint-is-killed-with-restarts.md) | K27 | fixed |
 | [After a node's loss, the allocation's next run hung](lost-node-hangs-the-next-run.md) |  | fixed |
 | [Under Slurm, the loss of a job's only node gave 1](lost-only-node-does-not-give-75.md) |  | fixed |
+| [After its PMIx bridge was killed, a failed job made `srun` exit with 0](lost-pmix-bridge-turns-a-failure-into-0.md) |  | fixed |
 | [A machine 0 that comes back at a new address is never called](machine-0-at-a-new-address-is-never-called.md) |  | fixed |
 | [With --join, a machine that is cut off for long does not stay as a spare](machine-back-after-95-s-is-no-spare.md) |  | fixed |
 | [`MPI_Type_match_size` misses the types that MPICH 5 has added](match-size-misses-mpich-5s-types.md) |  | fixed |
@@ -189,8 +214,10 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under mpif.h, mesh(k)%p that pointed to a component sent other elements](mpifort-misses-a-direct-component-pointer.md) |  | fixed |
 | [Ranks for a host of our name in another domain ran on this host](namesake-host-runs-here.md) |  | fixed |
 | [A helper in another PID namespace was taken for the program](namesake-taken-for-program.md) | K28 | fixed |
+| [The optimiser keeps a local Fortran buffer in a register across MPI_Wait, so NAS CG is wrong with gfortran 16](nas-cg-is-wrong-with-gfortran-16.md) |  | fixed |
 | [`MPI_Neighbor_allgatherv` accepted too little data](neighbor-allgatherv-accepts-too-little.md) |  | fixed |
 | [Neighbourhood collectives in one buffer gave wrong data](neighbour-collectives-in-one-buffer-give-wrong-data.md) |  | fixed |
+| [The next job of an allocation read half the checkpoint of a killed front's ranks](next-job-overlaps-a-living-step.md) |  | fixed |
 | [No restart if a machine's forwarder died first](no-restart-if-the-forwarder-dies-first.md) |  | fixed |
 | [The root of nonblocking collectives runs 2,032 operations ahead](nonblocking-root-runs-2032-ahead.md) |  | fixed |
 | [A job runs on after another launcher has died](nothing-watches-the-launcher.md) | K76 | fixed |
@@ -199,6 +226,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A rank of an old attempt passed a barrier](old-rank-passes-a-collective.md) |  | fixed |
 | [A front asked for a rerun while its job went on](one-host-job-runs-on-after-exit-75.md) | K58 | fixed |
 | [A Slurm job of one node listens on every interface](one-node-batch-job-listens-to-all.md) |  | fixed |
+| [One early SIGUSR1 came again at every restart](one-request-comes-again-at-every-restart.md) |  | fixed |
 | [An open erases the note of a live atomic append](open-erases-a-live-writers-note.md) |  | fixed |
 | [Under Kubernetes' MPI operator, `mpiexec` ran one rank on each worker whatever its slots](operator-slots-ignored.md) |  | fixed |
 | [Another program's ranks held up a start](orphans-of-another-program-fail-a-start.md) |  | fixed |
@@ -209,13 +237,16 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A collective read of overlapping stretches goes past the aggregators](overlapping-read-bypasses-aggregators.md) |  | fixed |
 | [One paused origin stopped all one-sided traffic at its target](paused-origin-stalls-target.md) |  | fixed |
 | [Cuts of two racks still added up if their witnesses paused](paused-witness-tells-no-outage.md) | K51 | fixed |
+| [Two machines that pause in turn end a healthy job once their connection is reset](pauses-in-turn-kill-the-job.md) | K48 | fixed |
 | [`sluice status` calls a reader that waits for a lock running](pausing-reader-is-not-shown-waiting.md) | K43 | fixed |
+| [Past a full pool, a pending receive made the next one miss the probed message](pending-receive-suspends-a-probes-answer.md) |  | fixed |
 | [Under `srun --mpi=pmix`, a lost agent has the survivors killed in their grace](pmix-bridge-kills-survivors-in-their-grace.md) |  | fixed |
 | [Under `srun --mpi=pmix`, a raised `SLUICE_JOIN_TIMEOUT` has no effect](pmix-ignores-a-raised-join-timeout.md) |  | fixed |
 | [Under `srun --mpi=pmix`, a rank's crash has the survivors killed as they save](pmix-kills-survivors-of-a-crashed-rank.md) |  | fixed |
 | [Under mpif.h, mesh%p that another procedure had pointed to a component sent other elements](pointer-component-through-a-procedure.md) | K1 | fixed |
 | [Under mpif.h, a dummy pointer that was given points%y sent other elements](pointer-dummy-given-a-component-sends-other-elements.md) |  | fixed |
 | [Under mpif.h, a pointer to a component of an allocatable array sent other elements](pointer-into-allocatable-points-sends-other-elements.md) |  | fixed |
+| [`-ppn N` gave a host N ranks for each time that it was named](ppn-counts-a-repeated-host-twice.md) |  | fixed |
 | [With a raised silence limit, a killed front's job outlasted its rerun's wait](raised-limit-outlasts-the-reruns-wait.md) |  | fixed |
 | [A rank that could not be killed held a failed job for ever](rank-in-a-hung-file-system-hangs-the-job.md) |  | fixed |
 | [Half an atomic write was read from a read-only mount](read-only-folder-hides-a-torn-write.md) |  | fixed |
@@ -227,6 +258,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A Fortran receive into a(indices) succeeded and changed nothing](receive-into-vector-subscript-is-lost.md) |  | fixed |
 | [Moving integers raised a floating-point exception](reduction-raises-float-flag-and-traps.md) |  | fixed |
 | [Two short refusals of connections count as one long one](refusals-add-up-across-a-pause.md) | K52 | fixed |
+| [Two short refusals add up in a start, or with no silence limit](refusals-add-up-in-a-start.md) |  | fixed |
 | [Short refusals at the front's port failed a healthy job](refused-front-ignores-limit-and-own-pause.md) |  | fixed |
 | [Two attempts overlap if a firewall refuses a host as it shuts down](refused-hosts-grace-outlasts-the-restart.md) |  | fixed |
 | [An accumulate that named a cell several times lost additions](repeated-cells-lose-additions.md) |  | fixed |
@@ -255,6 +287,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A program built with a sanitizer corrupted the heap](sanitized-program-corrupts-heap.md) |  | fixed |
 | [Survivors could not save into a file that an earlier death had torn](save-after-failure-refused-on-a-torn-file.md) |  | fixed |
 | [On NFS, only one survivor of a failed job could save its data](save-after-failure-refused-on-nfs.md) |  | fixed |
+| [No job starts if `SLUICE_SSH` is a script that is named `ssh`](script-named-ssh-gets-an-option.md) |  | fixed |
 | [A second `-H` or `-hostfile` silently replaced the first](second-host-flag-drops-the-first.md) |  | fixed |
 | [Under mpif.h, a name of SELECT RANK or SELECT TYPE for a strided array sent other elements](select-rank-or-type-name-ignores-strides.md) |  | fixed |
 | [After a job has failed, a survivor cannot save its data through the shared file pointer](shared-pointer-calls-fail-after-a-failure.md) |  | fixed |
@@ -266,9 +299,11 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A host's shutdown passed for success once no restart was left](shutdown-in-last-attempt-exits-0.md) |  | fixed |
 | [A shutdown that reaches a Python script first passes for success](shutdown-of-a-python-script-exits-0.md) |  | fixed |
 | [The shutdown of the front's host ended a half-done job with 0](shutdown-of-the-fronts-host-exits-0.md) |  | fixed |
+| [No restart followed a shutdown that reached the rank, then the agent, and then the keeper](shutdown-ranks-first-not-restarted.md) |  | fixed |
 | [A shutdown that reaches the ranks first passes for success](shutdown-that-reaches-ranks-first-exits-0.md) |  | fixed |
 | [Under `srun`, one node's shutdown passes for the job's success](shutdown-under-srun-passes-for-success.md) |  | fixed |
 | [A shutdown was not outlived if the handler for SIGTERM exited](shutdown-with-exiting-handler-is-not-restarted.md) |  | fixed |
+| [A shutdown was missed if a rank answered it first with `abort()`](sigabrt-hides-a-shutdown.md) |  | fixed |
 | [Signals missed a program in a PID namespace, or under a low `ulimit -n`](signals-miss-pid-namespace.md) | K25 | fixed |
 | [Ranks were killed a second after SIGTERM, if the news of a failure had come first](sigterm-after-a-failure-cuts-the-grace.md) |  | fixed |
 | [SIGTERM to one agent ended a half-done job with 0](sigterm-to-an-agent-passes-for-success.md) |  | fixed |
@@ -287,7 +322,9 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [With spares, a restart blames a sound machine for a cut of machine 0](spares-make-restarts-blame-sound-machine.md) |  | fixed |
 | [A restart counted the records in an inherited scratch file twice](spool-on-an-inherited-file-is-summed-twice.md) |  | fixed |
 | [The user's filters for `squeue` hide a lost node](squeue-variables-hang-a-start.md) |  | fixed |
+| [A sound job printed `srun`'s notice of a short wait](sruns-notice-of-a-short-wait.md) | K110 | fixed |
 | [`SLUICE_SSH="ssh -tt"` printed the job's secret](ssh-terminal-shows-the-secret.md) |  | fixed |
+| [A script in `SLUICE_SSH` that asked for a terminal printed the job's secret](ssh-wrapper-shows-the-secret-again.md) |  | fixed |
 | [A machine that was left over replaced a later run's report](stale-machine-overwrites-the-report.md) |  | fixed |
 | [Refusals at the start ignored the limit and the job's own pause](start-refusal-ignores-limit-and-own-pause.md) |  | fixed |
 | [`sluice status` denied a job that was restarting, and then hid the loss](status-denies-a-job-that-restarts.md) |  | fixed |
@@ -301,9 +338,11 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A large thread-local array overflowed the stack of the progress thread](threadprivate-array-crashes-library-thread.md) |  | fixed |
 | [The time limit held only while ranks ran](time-limit-is-missed-at-the-edges.md) |  | fixed |
 | [A `TMPDIR` that the ranks make themselves is dropped, even with `-x TMPDIR`](tmpdir-to-be-made-is-dropped.md) |  | fixed |
+| [A congested job dialled more often than it needed to](too-many-dials-under-congestion.md) | K105 | fixed |
 | [An alltoall in one buffer was not refused if its datatypes differed](transpose-in-one-buffer-is-not-refused.md) |  | fixed |
 | [With `--restarts`, two jobs that take shots from one inherited list each run all of them](two-jobs-read-one-queue-twice.md) |  | fixed |
 | [Two machines that rebooted were not reported](two-rebooted-machines-are-not-reported.md) |  | fixed |
+| [A limit on bursts of UDP hides a dead path](udp-rate-limit-hides-dead-path.md) | K68 | fixed |
 | [Over ssh the ranks had a fresh login's umask, and not the user's](umask-is-lost-over-ssh.md) |  | fixed |
 | [The memory sum left out the ranks' unfinished lines](unfinished-lines-outside-the-memory-sum.md) |  | fixed |
 | [A spare that lacked the program ended the job](unfit-spare-ends-the-job.md) |  | fixed |
@@ -316,6 +355,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [`-wdir` was refused unless every host had both it and the shell's folder](wdir-needs-both-folders-everywhere.md) |  | fixed |
 | [After an overflow, a wildcard receive gets another message than its probe reported](wildcard-receive-misses-the-probed-message.md) |  | fixed |
 | [The errors of windows had no names](window-errors-have-no-names.md) |  | fixed |
+| [A frozen host woke and overwrote the result of a rerun, which exited with 0](woken-host-spoils-a-rerun.md) |  | fixed |
 | [A woken machine replaces the report of a rerun](woken-machine-replaces-a-reruns-report.md) |  | fixed |
 | [A rank of a frozen machine woke and replaced a newer checkpoint](woken-rank-writes-beside-the-new-attempt.md) | K18 | fixed |
 | [Ranks on other hosts ran in another folder, if the working directory's path had a link](workdir-through-symlink.md) |  | fixed |
@@ -328,6 +368,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A rank's children inherit some of libfabric's descriptors](children-inherit-a-providers-descriptors.md) | K87 | no bug |
 | [A collector of 32,768 ranks takes 111 MB, where the aim was 100](collector-misses-an-aim-for-memory.md) | K95 | no bug |
 | [Some programs behave otherwise than on MPICH](differences-from-mpich.md) | K98 | no bug |
+| [An `MPI_Scatterv` without data but with two roots fails the job in `MPI_Finalize`](empty-scatterv-fails-finalize.md) |  | no bug |
 | [A failed job leaves the hidden files of MPI-IO behind](failed-job-leaves-hidden-files.md) | K101 | no bug |
 | [A lack of memory or a bad GPU buffer in the middle of an operation ends the job](fault-in-mid-operation-ends-the-job.md) | K47 | no bug |
 | [Tests that failed through a fault of their rig](faults-of-the-tests-rigs.md) | K104, K111, K113, K114, K116, K117, K118, K130 | no bug |
@@ -343,11 +384,12 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A job is refused if another user has taken its report's name](reports-name-is-taken.md) | K86 | no bug |
 | [An empty inbox looks full while its reader rewinds it](rewind-makes-an-inbox-look-full.md) | K127 | no bug |
 | [Loads and stores in a shared window go on during a recovery and after a failure](shared-window-goes-on-after-a-failure.md) | K22 | no bug |
-| [A signal could hit a process that had got the id of one of ours](signal-hits-a-reused-id.md) | K85 | no bug |
+| [A signal could hit a process that had got the id of one of ours](signal-hits-a-reused-id.md) | K85, K129 | no bug |
 | [Some jobs cannot be restarted](stated-limits-of-restarts.md) | K100 | no bug |
 | [A stray store can change a message in transit](stray-store-into-a-message.md) | K19 | no bug |
+| [Tests that ask for more than is promised can fail on a crowded host](tests-that-need-a-quiet-host.md) | K107, K108, K119, K120, K121 | no bug |
 | [A user's `srun sluice run` fails although a spare has saved the job](users-srun-fails-after-a-restart.md) |  | no bug |
 | [The job's protection is no better than its secret](what-the-secret-rests-on.md) | K80, K81, K84 | no bug |
 | [A test that sends 9.4 MiB to a busy rank fails with small rings](wide-machine-has-less-slack.md) | K128 | no bug |
 
-These have not been judged yet: K105, K107 to K110, K112, K115, K119 to K126, K129, K132. From K103 on, they are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.
+K123 has no state, since it has not been reproduced. K120 and K121 rest on inference, which their second reader did not accept. K129 has had no second reader. From K103 on, they are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.

@@ -8,6 +8,6 @@
 
 **Fix.** It is put off by 100 ms more.
 
-**Test.** Those two seeds. No test in the suite shows it.
+**Test.** `sim_long_stop` replays the first seed. A change to the protocol may alter what that seed does.
 
 **Cost.** Such a connection closes up to 100 ms later.

@@ -10,4 +10,4 @@
 
 **Test.** `test_it_is_not_kept_again_for_a_rank_that_ignores_it` in `tests/launch/restarts/test_kept_signals.py`.
 
-**Cost.** A program that ignores the signal for 7 s after `MPI_Init` may miss an early one, as it would miss any that came then.
+**Cost.** An attempt that is lost within those 7 s still passes the request on, so the first reproduction, whose attempts last 5 s, still gets it three times. A program that ignores the signal for 7 s after `MPI_Init` may miss an early one, as it would miss any that came then.

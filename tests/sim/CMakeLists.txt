@@ -16,4 +16,6 @@ endif()
 add_test(NAME sim COMMAND simulator --seeds ${seeds} --jobs 8)
 math(EXPR seeds "${seeds} / 10")
 add_test(NAME sim_windows COMMAND simulator --seeds ${seeds} --jobs 8 --windows)
+# In this seed, connections are idle during a long stop.
+add_test(NAME sim_long_stop COMMAND simulator --first 266449 --seeds 1 --jobs 1)
 set_tests_properties(sim sim_windows PROPERTIES PROCESSORS 8 COST ${starts_before_all} LABELS sim)
