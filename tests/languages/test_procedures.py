@@ -85,6 +85,7 @@ class Procedures(SourcesTest):
             EACH(RECEIVE_ONE("values(k)")),
             f"call tick\n{EACH(RECEIVE_ONE('values(k)'))}call tick",
             EACH("one => values(k)\n" + RECEIVE_ONE("one")),
+            EACH(f"associate (name => values(k))\n{RECEIVE_ONE('name')}end associate"),
             "p => values\n" + EACH(RECEIVE_ONE("p(k)")),
             EACH("call receive(values(k), requests(k))"),
             rest=SEND_EACH,
@@ -103,6 +104,7 @@ class Procedures(SourcesTest):
         self.assert_not_lost(
             f"associate (name => values)\n{RECEIVE('name(1)')}end associate",
             "p => values\n" + RECEIVE("p"),
+            f"block\ninteger, pointer :: q(:) => null()\nq => values\n{RECEIVE('q')}end block",
             "call inner\ncontains\n" + inner,
             "call middle\ncontains\n" + inner + INTERNAL("middle", "call inner"),
             "call middle\ncontains\n"
@@ -139,6 +141,7 @@ class Procedures(SourcesTest):
         self.assert_all_right(
             "p => values\np => spare\n" + RECEIVE("p"),
             "p => spare\nif (post /= 0) p => values\n" + RECEIVE("p"),
+            f"block\ninteger, pointer :: values(:)\nvalues => spare\n{RECEIVE('values')}end block",
             "p => values\ncall aim(p)\n" + RECEIVE("p"),
             "call inner\ncontains\n"
             + INTERNAL(

@@ -9,7 +9,7 @@ function split_addresses(call, addresses,    text, inner, count, at) {
   gsub(/"([^"\\]|\\.)*"|\(kind=[0-9]+\)|[{][^{}]*[}]|(REAL|IMAG)PART_EXPR /, "", text)
   while (gsub(/\[[^][]*\]/, "", text)) continue
   gsub(/->/, "@", text)
-  gsub(/\([^()]*[*&]( restrict)?\) | [<>]+=? /, "", text)
+  gsub(/\([^()]*[*&]( restrict| volatile)*\) | [<>]+=? /, "", text)
   while (match(text, /\([^()<>]*\)|<[^()<>]*>/)) {
     inner = substr(text, RSTART + 1, RLENGTH - 2)
     sub(/[ ,].*/, "", inner)
@@ -40,6 +40,7 @@ function dummy_of(address, is_data,    path, name, component, place) {
   component = substr(path, RLENGTH + 1)
   name = array_of(substr(path, 1, RLENGTH))
   if (name in target_of) place = target_of[name]
+  if (name in hidden_at_depth && !place) return 0
   sub(/\.0$/, "", name)
   if (!place && name in dummy_place) place = dummy_place[name]
   if (!place && name ~ /^[a-z][a-z0-9_$]*$/ && !(name in holds_address) && address !~ /^&[^*@]*$/) place = name
@@ -65,10 +66,21 @@ function forget_target(name) {
   may_point_elsewhere[name] = 1
 }
 
-!/ = / && /^ .*(struct array[0-9][^ ]*|[*&]|restrict) [^ ]+;$/ {
-  holds_address[name = before($NF, ";")] = 1
-  delete target_of[name]
-  delete may_point_elsewhere[name]
+# Within its block, a name hides the dummy argument of the same spelling.
+(declared = $1 == "static" && / = / ? before($0, " = ") ";" : $0) !~ / = / &&
+    declared ~ /^ .*(struct array[0-9][^ ]*|[*&]|restrict) [^ ]+;$/ {
+  gsub(/.* |;/, "", declared)
+  holds_address[declared] = 1
+  delete target_of[declared]
+  delete may_point_elsewhere[declared]
+  if (declared in dummy_place && !(declared in hidden_at_depth)) hidden_at_depth[declared] = match($0, /[^ ]/)
+}
+$1 == "}" {
+  for (name in hidden_at_depth) {
+    if (index($0, "}") >= hidden_at_depth[name]) continue
+    delete hidden_at_depth[name]
+    delete target_of[name]
+  }
 }
 $2 == "=" && (name = variable_of($1)) in holds_address {
   if ($3 == "0B;") delete target_of[name]
