@@ -86,6 +86,9 @@ class Procedures(SourcesTest):
             f"call tick\n{EACH(RECEIVE_ONE('values(k)'))}call tick",
             EACH("one => values(k)\n" + RECEIVE_ONE("one")),
             EACH(f"associate (name => values(k))\n{RECEIVE_ONE('name')}end associate"),
+            "block\ninteger, pointer, asynchronous :: q\n"
+            + EACH("q => values(k)\n" + RECEIVE_ONE("q"))
+            + "end block",
             "p => values\n" + EACH(RECEIVE_ONE("p(k)")),
             EACH("call receive(values(k), requests(k))"),
             rest=SEND_EACH,

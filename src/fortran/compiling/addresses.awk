@@ -68,7 +68,7 @@ function forget_target(name) {
 
 # Within its block, a name hides the dummy argument of the same spelling.
 (declared = $1 == "static" && / = / ? before($0, " = ") ";" : $0) !~ / = / &&
-    declared ~ /^ .*(struct array[0-9][^ ]*|[*&]|restrict) [^ ]+;$/ {
+    declared ~ /^ .*(struct array[0-9][^ ]*|[*&]|restrict|[*] volatile) [^ ]+;$/ {
   gsub(/.* |;/, "", declared)
   holds_address[declared] = 1
   delete target_of[declared]
@@ -82,7 +82,16 @@ $1 == "}" {
     delete target_of[name]
   }
 }
-$2 == "=" && (name = variable_of($1)) in holds_address {
+# An asynchronous scalar pointer has a cast even where it is assigned.
+function assigned_name(    text) {
+  if ($2 == "=") return variable_of($1)
+  if ($0 !~ /^ *\([a-z][^*]*\*\) [a-z][a-z0-9_$]* = /) return ""
+  text = before($0, " = ")
+  sub(/.* /, "", text)
+  return text
+}
+/ = / && assigned_name() in holds_address {
+  name = assigned_name()
   if ($3 == "0B;") delete target_of[name]
   else if (!(name in may_point_elsewhere) && (place = dummy_of(assigned_address(), name !~ /^D\./))) target_of[name] = place
   else forget_target(name)
