@@ -143,6 +143,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A forked child's `MPI_Finalize` took its rank's messages](forked-child-finalizes-the-rank.md) |  | fixed |
 | [A forked child that freed a request ended the job](forked-child-frees-a-request.md) |  | fixed |
 | [A forked child hangs in `MPI_File_close`](forked-child-hangs-closing-a-file.md) |  | fixed |
+| [A request on the copy of points%x is still lost under an ASYNCHRONOUS name, or through an initialised pointer](fortran-asynchronous-name-is-lost.md) |  | fixed |
 | [mpifort refuses points%x for a procedure that waits in a statement's second call, or in a call above the request](fortran-completed-request-is-refused.md) |  | fixed |
 | [Receives into the elements of an assumed-shape argument are lost if the caller passes points%x](fortran-element-of-target-dummy-is-lost.md) |  | fixed |
 | [In Fortran, MPI_Fetch_and_op and MPI_Compare_and_swap lost a result that went to a section](fortran-fetch-loses-result.md) |  | fixed |
