@@ -27,4 +27,16 @@ Later fixes added a check of the descriptor before each of a rank's socket calls
 The defaults are within 1%. **The flood was slower in all three turns, by 5 to 12%,** though not in the warm-up. The host slowed by a sixth meanwhile and the new code always ran second,
 so part of that may be drift. We have not found which fix costs the rest.
 
+Then eager messages got a serial, and collectives a ledger. With `50dea7e2`:
+
+| Turn | Defaults, before | Defaults, after | Flood, before | Flood, after |
+|---|---|---|---|---|
+| warm-up | 3,663 | 3,623 | 170.1 | 215.3 |
+| 1 | 3,708 | 3,561 | 179.5 | 190.3 |
+| 2 | 3,478 | 3,471 | 207.3 | 183.0 |
+| 3 | 3,691 | 3,713 | 185.9 | 211.7 |
+| median of 1 to 3 | 3,691 | 3,561 | 185.9 | 190.3 |
+
+The defaults range from 4% slower to 1% faster. **A step's sum took about 9 µs longer in every turn,** which is 1% of the step. The flood's turns now differ both ways, so its earlier loss may have been noise.
+
 The main job uses no windows, Fortran or GPU. What those fixes cost is in [their entries](bugs/README.md).
