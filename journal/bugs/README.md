@@ -305,6 +305,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under `srun`, one node's shutdown passes for the job's success](shutdown-under-srun-passes-for-success.md) |  | fixed |
 | [A shutdown was not outlived if the handler for SIGTERM exited](shutdown-with-exiting-handler-is-not-restarted.md) |  | fixed |
 | [A shutdown was missed if a rank answered it first with `abort()`](sigabrt-hides-a-shutdown.md) |  | fixed |
+| [The sign for reruns stayed up for the whole grace after the job had finished](sign-for-reruns-outlasts-a-finished-job.md) |  | fixed |
 | [Signals missed a program in a PID namespace, or under a low `ulimit -n`](signals-miss-pid-namespace.md) | K25 | fixed |
 | [Ranks were killed a second after SIGTERM, if the news of a failure had come first](sigterm-after-a-failure-cuts-the-grace.md) |  | fixed |
 | [SIGTERM to one agent ended a half-done job with 0](sigterm-to-an-agent-passes-for-success.md) |  | fixed |

@@ -13,6 +13,7 @@
 #include "launch/machine/uplink.h"
 #include "launch/net/interfaces.h"
 #include "launch/net/sockets.h"
+#include "launch/process/errands.h"
 #include "launch/process/private_offsets.h"
 #include "launch/report/report_file.h"
 #include "launch/status/status_socket.h"
@@ -62,8 +63,10 @@ class Keeper {
       if (outcome_ && has_sent_all_output()) tell_of_end();
     }
     // After a restart elsewhere, ours would replace the true one.
-    if (!is_dismissed_ && (options_.restarts == 0 || os::now() < lease_end()))
+    if (!is_dismissed_ && (options_.restarts == 0 || os::now() < lease_end())) {
       write_report_for_lost_front();
+      if (have_all_ranks_ended_) release_reruns();
+    }
     if (is_remote_ && sessions_) sessions_->dismiss_sweeper();
     if (is_forwarding_ && has_abandoned_a_process()) dismiss_child(console_->forwarder());
     _exit(0);
@@ -289,10 +292,18 @@ class Keeper {
     attempt_->renew_lease(lease_end());
     outcome_ = attempt_->advance(now);
     !outcome_&& uplink_.may_front_have_died() ? orphan_sign_->put_up() : orphan_sign_->take_down();
+    have_all_ranks_ended_ = outcome_ && outcome_->kind == Outcome::Kind::kFinished;
     if (!outcome_) return;
     attempt_.reset();
     offsets_.hand_back();
     hurry_output(true);
+  }
+
+  // The sweeper of a dead front would hold them back for the whole grace.
+  void release_reruns() {
+    Errands work;  // our end must not wait for a file server
+    work.add([this] { orphan_sign_->mark_job_as_over(); });
+    if (!work.are_done_within(kFarewellLimit)) work.abandon();
   }
 
   void hurry_output(bool is_hurried) {
@@ -328,7 +339,8 @@ class Keeper {
   RunOptions options_;
   std::optional<WatchersDoor> watchers_;
   std::optional<OrphanSign> orphan_sign_;
-  bool sees_orphans_ = false;  // of an earlier job
+  bool have_all_ranks_ended_ = false;  // on every machine
+  bool sees_orphans_ = false;          // of an earlier job
   std::array<std::optional<StreamSender>, 2> output_;
   os::FileDescriptor listener_;
   Time terminated_at_ = kNever;

@@ -16,6 +16,7 @@ namespace {
 
 // Longer than a short fault between the holder and its file server.
 constexpr Duration kLongestStandstill = SilenceLimit{}.deadline();
+constexpr mode_t kJobIsOver = S_IXUSR;
 
 // Another user may have taken the name, as in /tmp.
 os::FileDescriptor open_own_folder(const std::string& path) {
@@ -25,9 +26,11 @@ os::FileDescriptor open_own_folder(const std::string& path) {
   return folder;
 }
 
-void hold(const std::string& path, const std::string& name, const std::shared_future<void>& end) {
+void hold(const std::string& path, const std::string& name, const std::shared_future<void>& end,
+          std::atomic<bool>& is_job_over) {
   os::FileDescriptor folder;
   os::FileDescriptor file;
+  bool was_unmarked = false;  // some file systems give every file the same mode
   do {
     // Whoever finds the folder empty, or us stopped for long, removes it.
     if (faccessat(folder.get(), name.c_str(), F_OK, 0) != 0) {
@@ -40,6 +43,10 @@ void hold(const std::string& path, const std::string& name, const std::shared_fu
     }
     // Unlike a write, this goes to the server at once and needs no free block.
     std::ignore = ftruncate(file.get(), lseek(file.get(), 0, SEEK_END) + 1);
+    struct stat status {};
+    const bool is_marked = fstat(file.get(), &status) == 0 && (status.st_mode & kJobIsOver) != 0;
+    if (is_marked && was_unmarked) is_job_over = true;
+    was_unmarked = status.st_size > 0 && !is_marked;
   } while (end.wait_for(kPulseInterval) == std::future_status::timeout);
   file = {};
   unlinkat(folder.get(), name.c_str(), 0);
@@ -51,8 +58,9 @@ void hold(const std::string& path, const std::string& name, const std::shared_fu
 void FolderSign::put_up() try {
   if (holder_.joinable()) return;
   std::packaged_task<void()> work(
-      [path = path_, name = boot_id() + "." + random_text() + "." + task_,
-       end = end_.emplace().get_future().share()] { hold(path, name, end); });
+      [path = path_, name = boot_id() + "." + random_text() + "." + job_id_ + "." + task_,
+       is_job_over = is_job_over_,
+       end = end_.emplace().get_future().share()] { hold(path, name, end, *is_job_over); });
   is_down_ = work.get_future();
   holder_ = std::thread(std::move(work));
 } catch (const std::system_error&) {
@@ -65,6 +73,17 @@ void FolderSign::take_down() {
   end_->set_value();
   const bool is_done = is_down_.wait_for(2 * kPulseInterval) == std::future_status::ready;
   is_done ? holder_.join() : holder_.detach();
+}
+
+void FolderSign::mark_job_as_over() const {
+  const os::FileDescriptor folder = open_own_folder(path_);
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.find("." + job_id_ + ".") != std::string::npos)
+      fchmodat(folder.get(), name.c_str(), S_IRUSR | S_IWUSR | kJobIsOver, 0);
+  }
 }
 
 bool FolderSign::is_held(int folder, const std::string& name) {

@@ -97,7 +97,7 @@ OrphanSign::OrphanSign(const RunOptions& options)
                         hash_of(folder_of(options) + "\n" + program_of(options)))),
       in_folder_(fmt::format("{}/.sluice-orphans-{}-{:x}", folder_of(options), getuid(),
                              hash_of(program_of(options))),
-                 task_of(options)),
+                 options.job_id, task_of(options)),
       other_tasks_count_until_(os::now() + longest_wait_for_orphans(options) -
                                10 * kPulseInterval) {}
 

@@ -28,6 +28,8 @@ class OrphanSign {
 
   void put_up();
   void take_down();
+  void mark_job_as_over() const { in_folder_.mark_job_as_over(); }
+  bool is_job_over() const { return in_folder_.is_job_over(); }
   // One of another user's does not count. The second may wait for a file server.
   bool is_up_on_this_host() const;
   bool is_up_in_the_folder();

@@ -103,7 +103,7 @@ void RankSessions::become_sweeper(int lifeline, int name, Duration grace) {
 }
 
 bool RankSessions::answers_for_other_hosts() const {
-  return os::now() < other_hosts_end_[0].load();
+  return os::now() < other_hosts_end_[0].load() && !orphan_sign_.is_job_over();
 }
 
 void RankSessions::wait_for_ranks(Time deadline) {
