@@ -670,3 +670,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | NR73 | The test of a parent that is cut off with the collector is replaced (92378fcb) | **As strict or stricter** in what it asserts. Its cut is longer, which was not called for. |
 | NR74 | The test of a machine 0 with few descriptors is an expected failure again (574f40c8) | **Weaker:** one machine's line suffices. Restore all three with the fix. |
 | NR75 | The test of which sources get `mpifort`'s options (5c7020da), and that of an orphaned step, which is an expected failure again | **Not reviewed yet.** |
+| NR76 | In `launch.binding`, rank 0 lags by 100 µs a step; limits and assertions are the same. Under ASan on a quiet host the rank had stayed for 60 s. It counts only the slices that it loses while it spins, and we infer that a slow build spins too little. The lag makes it spin | **Not reviewed yet.** |
