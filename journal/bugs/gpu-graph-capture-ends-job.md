@@ -10,7 +10,6 @@ every thread. It does not list them. The stand-in counts waiting for a stream an
 
 **Fix.** `EnteredContext` puts the thread into the relaxed mode for as long as we use a context, and restores its mode afterwards, as that page advises.
 
-**Test.** `gpu.Streams`, with a capture on a blocking, a nonblocking and the per-thread stream. It passed on the H200 too, before we
-changed [how we wait for the default stream](gpu-send-overtakes-plain-copy.md).
+**Test.** `gpu.Streams`, with a capture on a blocking, a nonblocking and the per-thread stream. It passed on the H200 too.
 
 **Cost.** Two more calls of the driver for each piece.

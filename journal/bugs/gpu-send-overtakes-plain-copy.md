@@ -15,7 +15,7 @@ through `Datatype::buffer()`, which does so on the caller's thread and outside t
 byte of the buffer on a blocking stream of our own, which CUDA orders behind the legacy stream, and then wait for the per-thread stream too.
 
 Our first fix recorded an event on that stream instead. It passed on the stand-in, which shared our guess that an event counts as work. On the
-H200 it left all 72 wrong. The copy of one byte has run only on the stand-in.
+H200 it left all 72 wrong. With the copy of one byte, every send, receive and persistent request of the test was right there, in one run of each on one node.
 
 These were turned down on paper:
 
