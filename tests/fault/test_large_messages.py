@@ -13,6 +13,7 @@ from job_test import SLUICE, JobTest, sluice_run
 from network import Network, address
 from recorded_job import (CLIENT, DEEP, FATAL_S, JOIN_PORT, MACHINES, ONLY_DELAY_S, NetworkTest,
                           machine_named, stop_for, strike)
+from test_lanes import needs_cores
 
 MACHINE, RANK = 5, 15  # the rank's left neighbour is on another machine
 
@@ -167,8 +168,15 @@ class BehindAFirewall(JobTest):
         self.assertRegex(output, "Every byte was right.*\nsluice: .*firewall")
 
     def test_a_forgotten_connection_is_closed_before_a_message_needs_it(self):
+        self.forget_connections("idle", SLUICE_LANES="off")
+
+    @needs_cores(2)
+    def test_a_connection_that_is_forgotten_with_a_lane_is_closed_before_a_message_needs_it(self):
+        self.assertGreater(self.forget_connections("idle-with-lanes")["lanes_closed"], 0)
+
+    def forget_connections(self, scene, **variables):
         self.network = Network(2, mtu=60_000)
-        self.start("idle", SLUICE_LANES="off")  # the scene would count a lane as a connection
+        self.start(scene, **variables)
         processes.wait_until(lambda: len(list(self.scratch.glob("idle-*"))) == 2, 60, "both ranks")
         for machine in self.network.machines:
             listening = self.network.listening_ports(machine)
@@ -178,6 +186,7 @@ class BehindAFirewall(JobTest):
         report = self.finish()
         self.assertEqual(report["bulk_connections_lost"], 0, "a message stalled on one")
         self.assertGreaterEqual(report["bulk_bytes"]["tcp"], 2 * 3_000_001)
+        return report
 
 
 class Fatal(LargeHalos):

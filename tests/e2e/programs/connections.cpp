@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <filesystem>
 #include <functional>
 
 #include "program.h"
@@ -328,6 +329,41 @@ void AfterAnIdleTime() {
   PassRoundTheRing(stream);
 }
 
+// The library has its connections in an epoll set, and its lanes in none.
+Sockets OpenConnections() {
+  const Sockets sockets = OpenTcpSockets();
+  Sockets connections;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fdinfo")) {
+    std::ifstream info(entry.path());
+    for (std::string line; std::getline(info, line);) {
+      if (!line.starts_with("tfd:")) continue;
+      const ino_t inode = std::stoull(line.substr(line.find("ino:") + 4), nullptr, 16);
+      if (sockets.contains(inode)) connections.insert(inode);
+    }
+  }
+  return connections;
+}
+
+// The same, but the test takes an open lane away too, and another may open at any time.
+void AfterAnIdleTimeWithLanes() {
+  Stream stream(1);
+  const auto connect = [&] {
+    MPI_Barrier(MPI_COMM_WORLD);
+    PassRoundTheRing(stream, kWorthADial);
+    while (OpenConnections().size() < 2) Sleep(0.01);
+  };
+  for (int has_lane = 0; !has_lane;) {
+    has_lane = !OpenTcpSockets().empty();
+    MPI_Allreduce(MPI_IN_PLACE, &has_lane, 1, MPI_INT, MPI_LAND, MPI_COMM_WORLD);
+  }
+  connect();
+  Raise("idle-" + std::to_string(Rank()));
+  ComputeUntil("go");
+  while (!OpenConnections().empty()) Sleep(0.01);
+  connect();
+  PassRoundTheRing(stream);
+}
+
 // Rank 3 overflows the pool of rank 2, and their messages can get through only after a recovery.
 void Overflow(const std::string& flag) {
   constexpr int kCount = 100;
@@ -390,6 +426,7 @@ int main(int argc, char** argv) {
       {"cleanup-of-late-openssl", FirstTagDuringOpenSslsCleanup},
       {"changing-partners", ChangingPartners},
       {"idle", AfterAnIdleTime},
+      {"idle-with-lanes", AfterAnIdleTimeWithLanes},
       {"transfer", [] { TransferBesideARecovery(false); }},
       {"paused-transfer", [] { TransferBesideARecovery(true); }}};
   scenes.at(argv[1])();
