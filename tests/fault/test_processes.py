@@ -15,6 +15,10 @@ from recorded_job import (DEEP, FATAL_S, MACHINES, ONLY_DELAY_S, PARKED_IN_FINAL
 RANK, COLLECTOR, MACHINE, INNER_MACHINE, ROOT = 7, 12, 5, 2, 0
 
 
+def sleeps_of(pid):
+    return int(processes.status(pid)["voluntary_ctxt_switches"])
+
+
 class Fatal(FaultTest):
     def strike_rank(self, rank, number, what):
         job = self.busy_job()
@@ -130,11 +134,17 @@ class Fatal(FaultTest):
 
 class OnlyDelay(FaultTest):
     def stop_twice(self, choose):
-        """The second stop comes as soon as the job has moved at all."""
+        """The second stop comes as soon as the job has moved at all, and each stopped agent has run."""
         job = self.busy_job()
         pids = choose(job)
+        agents = {job.agent_pid(machine) for machine in range(MACHINES)} & set(pids)
         stop_for(pids, ONLY_DELAY_S)
+        before = {agent: sleeps_of(agent) for agent in agents}
         job.advance(1)
+        # Rank 0 can end a step with what was sent before the stop. An agent that has had no turn by
+        # the second stop has had one stop of 19 s. It takes a turn between two sleeps.
+        processes.wait_until(lambda: all(sleeps_of(agent) >= before[agent] + 2 for agent in agents),
+                             60, "a turn of each agent", every=0.002)
         stop_for(pids, ONLY_DELAY_S)
         return self.assert_only_delay(job)
 
