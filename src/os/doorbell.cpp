@@ -22,6 +22,9 @@ void Doorbell::sleep_until(Ticket ticket, Time deadline) {
   deadline == kNever ? sleep(ticket) : sleep(ticket, std::max(deadline - now(), Duration{}));
 }
 
-void Doorbell::wake_all() { syscall(SYS_futex, &state_, FUTEX_WAKE, INT_MAX); }
+void Doorbell::wake_all() {
+  rung_at_.store(now().time_since_epoch().count(), std::memory_order_relaxed);
+  syscall(SYS_futex, &state_, FUTEX_WAKE, INT_MAX);
+}
 
 }  // namespace sluice::os

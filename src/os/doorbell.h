@@ -20,6 +20,8 @@ class Doorbell {
   void sleep_until(Ticket ticket, Time deadline);  // which may be kNever
 
   bool is_armed() const { return (state_.load() & kArmed) != 0; }
+  // A hint of how long a sleeper has waited for a processor since it was woken.
+  Time rung_at() const { return Time(Duration(rung_at_.load(std::memory_order_relaxed))); }
 
   // False if it was not armed.
   bool ring() {
@@ -40,6 +42,7 @@ class Doorbell {
   void wake_all();
 
   std::atomic<std::uint32_t> state_;
+  std::atomic<Duration::rep> rung_at_;
 };
 
 }  // namespace sluice::os

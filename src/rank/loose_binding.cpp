@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr int kLossesToLeave = 4;
 constexpr Duration kLossesCountFor = 50ms;
+constexpr Duration kCrowdedFor = 1s;
 constexpr Duration kShortestAbsence = 50ms;
 constexpr Duration kLongestAbsence = 2s;
 
@@ -31,9 +32,12 @@ void unbind_for_openmp(const os::CpuSet& machine) {
 }
 
 LooseBinding::LooseBinding(const os::CpuSet& machine)
-    : machine_(machine), is_loose_(is_default_binding(own_)) {}
+    : machine_(machine), is_loose_(is_default_binding(own_)) {
+  if (is_loose_) usage_ = os::CoreUsage::of_calling_thread(os::now());
+}
 
-void LooseBinding::reconsider(Time now) {
+void LooseBinding::reconsider(Time now, bool is_gap_in_spin) {
+  const os::CoreUsage earlier = std::exchange(usage_, os::CoreUsage::of_calling_thread(now));
   if (now >= return_at_) {
     return_at_ = kNever;
     returned_at_ = now;
@@ -41,11 +45,28 @@ void LooseBinding::reconsider(Time now) {
     if (os::CpuSet::allowed_to() == machine_) own_.confine_calling_thread();
     return;
   }
+  // A spin neither computes nor sleeps, so there a preemption explains the gap.
+  const std::int64_t lost = is_gap_in_spin ? std::int64_t{usage_.preemptions != earlier.preemptions}
+                                           : usage_.slices_lost_since(earlier);
+  if (lost == 0) return;
+  crowded_until_ = now + kCrowdedFor;
+  count_losses(lost, now);
+}
+
+// A busy hypervisor wakes a thread late too, so this counts only soon after a proven loss.
+void LooseBinding::after_sleep(Time woken_at, Time now) {
+  if (now < crowded_until_ && last_seen_ <= woken_at && woken_at <= now - os::kTimeSlice) {
+    count_losses(1, now);
+  }
+}
+
+void LooseBinding::count_losses(std::int64_t slices, Time now) {
   if (now - first_loss_ > kLossesCountFor) {
     first_loss_ = now;
     losses_ = 0;
   }
-  if (++losses_ < kLossesToLeave || os::CpuSet::allowed_to() != own_) return;
+  losses_ += slices;
+  if (losses_ < kLossesToLeave || os::CpuSet::allowed_to() != own_) return;
   machine_.move_calling_thread_off(own_);
   // A passing crowd, as when the job starts, should not keep it away for long.
   const bool is_still_busy = now - returned_at_ < 4 * kLossesCountFor;

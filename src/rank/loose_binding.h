@@ -7,15 +7,15 @@
 // journal/rank-on-every-core.md.
 //
 // os::WaitHistory notices lost time slices too, but only in a yield, and it answers by no longer
-// yielding. This class times the whole spin, so it also notices a thread that is preempted after
-// that.
+// yielding. This class times the whole spin, the work between two spins, and the wait for the
+// core after a sleep. The rank that all others wait for hardly spins, so it loses most there.
 #pragma once
 
 #include <utility>
 
 #include "os/clock.h"
+#include "os/core_usage.h"
 #include "os/cpu_set.h"
-#include "os/preemption_watch.h"
 
 namespace sluice {
 
@@ -34,29 +34,32 @@ class LooseBinding {
   void before_spin() {
     if (!is_loose_) return;
     last_seen_ = os::now();
-    preemptions_.was_preempted(last_seen_);
+    see(last_seen_);
   }
   void see(Time now) {
     if (!is_loose_) return;
-    const bool is_gap = now - std::exchange(last_seen_, now) >= kLostSlice;
-    if ((preemptions_.was_preempted(now) && is_gap) || now >= return_at_) reconsider(now);
+    const bool is_gap = now - std::exchange(last_seen_, now) >= os::kTimeSlice;
+    if (now - usage_.at >= kLookEvery) reconsider(now, is_gap);
   }
   void after_spin() {
     if (is_loose_) see(os::now());
   }
+  void after_sleep(Time woken_at, Time now);
 
  private:
-  static constexpr Duration kLostSlice = std::chrono::milliseconds(2);
+  static constexpr Duration kLookEvery = std::chrono::milliseconds(1);
 
-  void reconsider(Time now);
+  void reconsider(Time now, bool is_gap_in_spin);
+  void count_losses(std::int64_t slices, Time now);
 
   os::CpuSet machine_;
   os::CpuSet own_ = os::CpuSet::allowed_to();
   bool is_loose_ = false;
   Time last_seen_{};
-  os::PreemptionWatch preemptions_;
+  os::CoreUsage usage_;
+  Time crowded_until_{};
   Time first_loss_{};
-  int losses_ = 0;
+  std::int64_t losses_ = 0;
   Duration absence_{};
   Time return_at_ = kNever;
   Time returned_at_{};

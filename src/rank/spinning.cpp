@@ -45,7 +45,10 @@ void spin_then_sleep(const Attachment& attachment, FunctionRef<bool()> has_news,
     os::Spin spin(history);
     end = spin_until(spin, binding, has_news, help, lends_core, attachment);
     binding.after_spin();
-    if (end == SpinEnd::kTimeToSleep) sleep();
+    if (end == SpinEnd::kTimeToSleep) {
+      sleep();
+      binding.after_sleep(attachment.board().program_bell.rung_at(), os::now());
+    }
   }
   shm::show_core(attachment.board().waits_on, 0);
 }

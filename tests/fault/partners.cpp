@@ -36,12 +36,9 @@ void Exchange(Stream& halos, int step) {
   halos.FinishSends();
 }
 
-void RunUntilFinished(bool with_halos, bool first_rank_lags = false) {
+void RunUntilFinished(bool with_halos) {
   Stream halos(1);
   for (int step = 1; !SumSaysStop(step, step % 100 == 0 && IsRaised("finish")); ++step) {
-    // Then the others spend most of their time spinning, however slow the build is.
-    const double lag_ends = first_rank_lags && Rank() == 0 ? MPI_Wtime() + 100e-6 : 0;
-    while (lag_ends != 0 && MPI_Wtime() < lag_ends) continue;
     if (with_halos) Exchange(halos, step);
     if (Rank() == 0 && step % 1000 == 0) std::printf("step %d\n", step);
   }
@@ -170,7 +167,6 @@ int main(int argc, char** argv) {
   for (int step = 0; step < kWarmUpSteps; ++step) SumSaysStop(step, false);
 
   if (scene == "sums" || scene == "mixed") RunUntilFinished(scene == "mixed");
-  if (scene == "lagging-sums") RunUntilFinished(false, true);
   if (scene == "sleepers") TakeTurnsSleeping();
   if (scene == "rows") ComputeAfterARowOfSends();
   if (scene == "descriptors") Rank() == 0 ? ReplaceDescriptors() : RunMixedSteps();

@@ -105,7 +105,7 @@ class Binding(LaunchTest):
 
     def crowd_rank_two(self, *options):
         """Returns the pid of a rank on whose core another process computes."""
-        self.job = self.start_confined("-n", 4, *options, BUILD / "tests/partners", "lagging-sums")
+        self.job = self.start_confined("-n", 4, *options, BUILD / "tests/partners", "sums")
         wait_until(lambda: self.job.lines("step "), "the job to run")
         (pid,) = [pid for pid, name in self.processes().items() if name == "partners"
                   and b"SLUICE_RANK=2\0" in Path(f"/proc/{pid}/environ").read_bytes()]

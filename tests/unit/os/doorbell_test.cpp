@@ -8,9 +8,9 @@
 namespace sluice::os {
 namespace {
 
-// A doorbell is nothing but its futex word.
+// A doorbell begins with its futex word.
 void set_word(Doorbell& bell, std::uint32_t word) {
-  static_assert(std::is_standard_layout_v<Doorbell> && sizeof(Doorbell) == sizeof word);
+  static_assert(std::is_standard_layout_v<Doorbell>);
   reinterpret_cast<std::atomic<std::uint32_t>&>(bell).store(word);
 }
 

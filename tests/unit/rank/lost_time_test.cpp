@@ -1,7 +1,10 @@
 // A gap in a waiting thread's time counts only if another thread has had its core.
 #include <gtest/gtest.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <thread>
 
 #include "os/spin.h"
@@ -35,15 +38,21 @@ void be_preempted() {
   while (preemptions() == before) os::pause_in_spin();
 }
 
-// Nothing if the host's other programs have spoilt the trial.
-std::optional<Reaction> try_five_gaps(Thief thief) {
-  const os::CpuSet machine = os::CpuSet::allowed_to();
+LooseBinding bind_loosely(const os::CpuSet& machine) {
   os::CpuSet own;
   own.add(sched_getcpu());
   own.confine_calling_thread();
   setenv(shm::kLooseBindingVariable, own.list().c_str(), 1);
   LooseBinding binding(machine);
   unsetenv(shm::kLooseBindingVariable);
+  return binding;
+}
+
+// Nothing if the host's other programs have spoilt the trial.
+std::optional<Reaction> try_five_gaps(Thief thief) {
+  const os::CpuSet machine = os::CpuSet::allowed_to();
+  LooseBinding binding = bind_loosely(machine);
+  const os::CpuSet own = os::CpuSet::allowed_to();
 
   const std::int64_t before = preemptions();
   os::WaitHistory history;
@@ -80,6 +89,61 @@ TEST(LostTime, ARankGivesWayWhenAnotherThreadTakesItsCore) {
   const Reaction reaction = reaction_to(Thief::kThread);
   EXPECT_TRUE(reaction.spins_less);
   EXPECT_EQ(reaction.has_left_its_core, os::CpuSet::allowed_to().size() > 1);
+}
+
+TEST(LostTime, ARankLeavesItsCoreIfAnotherProgramTakesItBetweenSpins) {
+  const os::CpuSet machine = os::CpuSet::allowed_to();
+  LooseBinding binding = bind_loosely(machine);
+  const pid_t rival = fork();
+  ASSERT_GE(rival, 0);
+  if (rival == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    while (true) os::pause_in_spin();
+  }
+  // A turn counts for nothing if the thread has slept in it, as for a page.
+  for (int turn = 0; turn < 20 && os::CpuSet::allowed_to() != machine; ++turn) {
+    const Time began = os::now();
+    const std::int64_t before = preemptions();
+    while (preemptions() < before + 8 || os::now() < began + 50ms) os::pause_in_spin();
+    binding.before_spin();
+  }
+  EXPECT_TRUE(os::CpuSet::allowed_to() == machine);
+  kill(rival, SIGKILL);
+  waitpid(rival, nullptr, 0);
+  machine.confine_calling_thread();
+}
+
+TEST(LostTime, LateWakeUpsCountOnlyOnACoreThatIsKnownToBeCrowded) {
+  const os::CpuSet machine = os::CpuSet::allowed_to();
+  LooseBinding binding = bind_loosely(machine);
+  Time now = os::now();
+  const auto has_left_after_wake_ups = [&](Duration late_by) {
+    for (int sleep = 0; sleep < 4; ++sleep) {
+      now += 5ms;
+      binding.after_sleep(now - late_by, now);
+    }
+    return os::CpuSet::allowed_to() == machine;
+  };
+  const bool has_one_core = machine.size() == 1;
+  EXPECT_EQ(has_left_after_wake_ups(4ms), has_one_core);
+  be_preempted();
+  binding.see(now);
+  EXPECT_EQ(has_left_after_wake_ups(100us), has_one_core);
+  EXPECT_EQ(has_left_after_wake_ups(1s), has_one_core) << "the bell was rung before the sleep";
+  EXPECT_TRUE(has_left_after_wake_ups(4ms) || has_left_after_wake_ups(4ms));
+  machine.confine_calling_thread();
+}
+
+TEST(LostTime, OnlyWhatOtherProgramsTakeCountsBetweenSpins) {
+  const auto slices = [](Duration elapsed, Duration used, int preempted, int slept) {
+    return os::CoreUsage{Time{} + elapsed, used, preempted, slept}.slices_lost_since({});
+  };
+  EXPECT_EQ(slices(40ms, 20ms, 5, 0), 5);
+  EXPECT_EQ(slices(5ms, 3ms, 9, 0), 1);
+  EXPECT_EQ(slices(40ms, 20ms, 0, 0), 0) << "the hypervisor";
+  EXPECT_EQ(slices(40ms, 40ms, 5, 0), 0) << "the rank's other threads";
+  EXPECT_EQ(slices(40ms, 20ms, 5, 1), 0) << "a sleep";
+  EXPECT_EQ(slices(10s, 9900ms, 50, 0), 0) << "daemons";
 }
 
 }  // namespace
