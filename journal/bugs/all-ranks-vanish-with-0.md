@@ -1,5 +1,7 @@
 # Under another launcher, ranks that all leave by `_exit(0)` hide a failure
 
+**Found by.** A developer who was mending another bug (7944561f). An independent tester of the launcher found further cases.
+
 **How it showed.** It was found while [a failure behind a pipe](hosted-abort-behind-a-pipe-exits-0.md) was mended. If no rank has a
 wrapper, and every one calls `_exit(0)` without `MPI_Finalize`, the job-fatal line is printed, but the launcher exits with 0. So it may if
 the program has loaded MPI by `dlopen`, and all ranks call `exit(0)` before they have heard of the failure. Under `srun` it can also happen

@@ -8,5 +8,7 @@ It also assigns a field and only then synchronises, so a neighbour may still be 
 
 We did not run a mended copy of the example.
 
+**Test.** None of its own, since nothing was changed.
+
 **Review.** Agreed, by an independent tester who read the same file. In `synchronize` the first and last images each name one neighbour, while `x` and `xx` read across the ends. So with over two images the program is not a legal one,
 and no promise covers its result. That first race is enough; the second depends on the main program, which the review did not read. That a race is what made those runs fail remains an inference.

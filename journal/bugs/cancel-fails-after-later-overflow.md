@@ -11,3 +11,5 @@ the messages that were accepted before it.
 **Fix.** A cancel names its message by [a number that no rejection changes](cancel-fails-after-a-burst-without-overflow.md).
 
 **Test.** `mpi.open_bugs.OpenBugs.a_send_in_the_pool_can_be_cancelled_after_a_later_overflow`.
+
+**Cost.** That of [the same fix](cancel-fails-after-a-burst-without-overflow.md): a few instructions at each end of an eager message.

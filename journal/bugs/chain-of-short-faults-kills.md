@@ -1,5 +1,7 @@
 # Short faults that leave two machines no contact end a healthy job
 
+**Found by.** The developers, who recorded it as the rest of a bug that they had fixed (b112f03e).
+
 **How it showed.** It is what remained of [short-faults-add-up](short-faults-add-up.md). Machine 0 is cut off for 8 s, then machine 2, and then machine 0 again, with overlaps of half a second.
 The job ends after 20 s. In a job of two machines, overlapping cuts of 7 s of each end it too. No machine is cut off for 10 s by its own fault.
 

@@ -8,4 +8,6 @@
 [nothing is protected](../../docs/security.md#what-is-not-protected). A connection that a child keeps open cannot hide a rank's death, which its agent learns from the process itself.
 A read that stays silent is finished over TCP.
 
+**Test.** `tests/libfabric/test_libfabric.py` covers the sockets that are kept from children.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

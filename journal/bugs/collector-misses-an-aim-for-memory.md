@@ -7,4 +7,6 @@
 **Why it is no bug.** The 100 MB were our own aim, for eight times the users' job. The promise is [the sum](../../docs/memory.md#each-rank). It allows the pool's 64 MiB, 1.2 KiB for each held channel
 and 12 MiB of shared code, which at that size are already 120 MB.
 
+**Test.** None of its own, since nothing was changed.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

@@ -8,4 +8,6 @@
 
 **Fix.** Senders count too, since before `bed7af62`. See RV3 and EG2 in [the reviews](../changed-tests.md).
 
-**Test.** The tests of a reset under a push in `tests/unit/protocol/rank/bulk/push_test.cpp`.
+**Test.** `Pushes.AConnectionThatIsResetUnderAPushCountsAsLost` and `Pushes.ALossThatBothEndsSeeCountsOnce` in `tests/unit/protocol/rank/bulk/push_test.cpp`.
+
+**Cost.** The figure is the larger of the senders' and the receivers' counts, and so only a lower bound.

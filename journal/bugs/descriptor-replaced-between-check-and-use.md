@@ -1,5 +1,7 @@
 # A program can replace a descriptor of ours between our check and our use
 
+**Found by.** The developers, by reasoning.
+
 **How it showed.** It was [known from reasoning](../watchdog.md). The test forces it: its program stands in for the call that follows the
 check, and first puts a descriptor of its own under that number. Eight bytes then appeared in the program's file.
 
@@ -17,7 +19,7 @@ No check can mend what remains. `close` goes by the number alone, and takes no n
 Nor can it be left open, since connections come and go. So no descriptor of the direct paths, libfabric's included, could be in that table. Every call on one would have to pass through a thread with a private
 table. That is a new design of all three paths, in which a spinning rank can no longer look at its socket. It is not possible where the kernel refuses such a table.
 
-**Test.** The three tests with `that_replaces` in their names, in `tests/launch/failures/test_unruly.py`. That of a receive is expected to fail.
+**Test.** Expected to fail: `test_a_socket_that_replaces_ours_just_after_its_check_is_left_alone` in `tests/launch/failures/test_unruly.py`.
 
 **Cost.** None that we could measure: a datagram takes 4.3 to 4.6 µs from rank to rank with the note and without.
 On a kernel without `CONFIG_CHECKPOINT_RESTORE`, waking the agent takes a timer's interrupt.

@@ -10,4 +10,6 @@
 
 **Test.** `ColdStartAtScale.AThousandMachinesCauseNoStorm` and `launch.cold_network`, on models of that network.
 
+**Cost.** [None that we could measure](../cold-start.md) on a warm network.
+
 **Not known.** One later start on 500 machines is said to have failed. No output of it was kept, so we cannot tell whether it was this bug, [its relative](evenly-cold-network-fails-a-start.md), or a real loss.

@@ -8,4 +8,6 @@
 forbids, and they get an error. In the two cases where a legal program gets another result, ours is the standard's: see
 [the order of parallel edges](../neighbourhoods-and-sides.md#why-our-tests-fail-on-other-libraries), on which Open MPI agrees with us, and [the extent](resized-member-extent.md).
 
+**Test.** `mpi.Interface` and `mpi.errors` cover some of them.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

@@ -10,3 +10,8 @@
 The changelog gives the cure: the same arguments on all ranks. Only a sentence of the ledger's entry claimed more, and it is corrected.
 
 **What we decided against.** Leaving the roots of `MPI_Scatterv` out of the ledger would let two roots with data end with 0 again.
+
+**Test.** None of its own, since nothing was changed.
+
+**Review.** A second reader agrees. The program is erroneous, and the manual of `bed7af62` already said that ranks which disagree about the root may wait for ever.
+On 1, 2 and 4 nodes, the two roots gave that line and exit code 1. Legal calls with all counts 0, or all but one, gave the right values and 0, with each rank as the root.

@@ -1,5 +1,7 @@
 # A machine's own pauses put an error off beyond 30 s
 
+**Found by.** The history does not say. The developers first recorded it in 85b3ab4d.
+
 **How it showed.** A machine refuses all TCP for good, and its agent pauses once for 9.5 s. Or a machine is killed in a quiet
 job, and its parent in the tree pauses three times. In both cases some ranks have their error after 30 to 31 s.
 

@@ -8,4 +8,6 @@
 Other ranks already count on the operation, so going on without it would lose a message or give a partial result. MPI promises no recovery after such an error.
 The cause is named and the exit code is not 0.
 
+**Test.** `mpi.CollectivesWithoutMemory` and `tests/gpu/test_gpu.py`.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

@@ -15,8 +15,7 @@ tells it which pipes have no reader as the program exits, and those are forgiven
 **Still open** for a filter that leaves within a second after a signal. It is blamed on it, since a scheduler
 signals one process after another. Before Linux 6.15, so is one that left within about a second before it. So is one that reads a named pipe or a socket, at which the launcher does not look.
 
-**Test.** `test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal` and the two after it, in `tests/launch/signals/test_wrapped_signals.py`.
-`test_a_filter_that_leaves_just_after_a_signal_is_not_blamed_on_it` in `tests/launch/signals/test_misjudged.py` is expected to fail.
+**Test.** Expected to fail: `test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal` in `tests/launch/output/test_harmless_helpers.py`.
 
 **Cost.** A third page of shared memory stays mapped after `MPI_Finalize`.
 
@@ -27,7 +26,7 @@ signals one process after another. Before Linux 6.15, so is one that left within
 A second review, of the pidfd, also ran with the kernel's answer refused as before Linux 6.15. Both ways, a `head` that had left was forgiven, and a `gzip` that the signal killed gave 138, even in a script
 that then exited with 0. A `gzip` behind a `cat` that ignored the signal went unseen, since [the wrapper collected it](filter-fails-unnoticed.md).
 
-**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and the tests named here.
+**Since `bd9037a`.** [A rule](../launcher-plain-rules.md) has replaced the guess, and its tests.
 
 **Open again.** Under that rule the first case fails as it did: `./prog | head -n 1` exits with 138 after a later SIGUSR1, though no output is lost. Nothing has been tried since.
 `test_a_filter_that_has_left_by_itself_is_not_blamed_on_a_later_signal`, now in `tests/launch/output/test_harmless_helpers.py`, is expected to fail.

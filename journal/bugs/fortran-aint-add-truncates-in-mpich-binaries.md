@@ -1,5 +1,7 @@
 # MPI_Aint_add keeps 32 bits in a binary that was built with MPICH's mpif.h
 
+**Found by.** The developers, who recorded it as the rest of a bug that they had fixed (fad71790).
+
 **How it showed.** It is what remains of [fortran-aint-add-truncates](fortran-aint-add-truncates.md).
 
 **Cause.** The compiler took the function for a default integer, so the program reads only half of the register with the result.

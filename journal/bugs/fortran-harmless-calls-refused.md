@@ -32,7 +32,7 @@ error handler, because no call is running that could return the error.
 
 An external procedure with one of MPI's names cannot be told from MPI's, and the standard reserves those names.
 
-**Test.** `harmless_calls_are_compiled`, `a_named_constant_of_a_derived_type` and `a_type_with_bound_procedures` in
+**Test.** `harmless_calls_are_compiled`, `a_named_constant_of_a_derived_type` and `a_type_with_bound_procedures_is_passed_by_its_first_component` in
 `languages.fortran.Sections`. `languages.unseen_faults.OpenBugs.a_name_for_a_dummy_argument_that_is_contiguous_when_it_runs` is expected to fail.
 
 **Cost.** A module's procedure that has an MPI name and passes its buffer on to MPI is now as unchecked as any other.

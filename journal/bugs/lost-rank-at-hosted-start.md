@@ -1,5 +1,7 @@
 # Under another launcher, a rank that was lost before `MPI_Init` was noticed late
 
+**Found by.** The history does not say. The developers first recorded it in 4bcaa52c.
+
 **How it showed.** A rank was stopped or killed just before `MPI_Init`. The others waited for 60 s, and were told that it might be slow.
 
 **Cause.** Only ranks that had reached `MPI_Init` watched, each its own host, and they missed a rank that had ended before their first look.

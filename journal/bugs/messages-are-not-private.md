@@ -8,4 +8,6 @@
 The metrics are off by default, and on loopback unless a host is given. On a fabric only copies are exposed, and none of the program's memory.
 That a stranger there can also end the job does break a promise, and [is open](stranger-on-the-fabric.md).
 
+**Test.** None of its own, since nothing was changed.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

@@ -13,4 +13,6 @@ A refused rank gets its error, which by default ends the job. If it asks for err
 
 A mismatch that succeeds is another matter, and [has its own entry](broadcast-from-two-roots-succeeds.md).
 
+**Test.** `mpi.UnequalLengths` has the cases that give errors. The waits have none.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

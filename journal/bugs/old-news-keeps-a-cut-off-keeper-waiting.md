@@ -15,6 +15,6 @@ it read that the first attempt was running, and began its wait for a restart ane
 **The same mistake elsewhere.** The agents' links discard their backlog already. Old answers reach nobody, since their caller has closed its socket.
 A keeper that is killed during the cut can still leave old news behind, which costs only that wait.
 
-**Test.** That test now also demands that no call to machine 0 is left when the cut heals, which fails without the fix.
+**Test.** `test_a_machine_0_that_stays_cut_off_spares_the_finished_jobs_report` in `tests/launch/restarts/test_join_restarts.py` now also demands that no call to machine 0 is left when the cut heals, which fails without the fix.
 
 **Cost.** None.

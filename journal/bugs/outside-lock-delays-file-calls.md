@@ -8,4 +8,6 @@
 so going on could give wrong data, and a time limit would fail sound jobs. A rank that waits still gets any job-fatal error. The holder needs a right to the file
 from its owner. The job's secret guards its connections and memory, and cannot take that right away.
 
+**Test.** None of its own, since nothing was changed.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

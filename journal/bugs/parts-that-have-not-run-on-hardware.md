@@ -7,4 +7,6 @@
 **Why it is no bug.** This is a gap in the evidence, and names no behaviour that is wrong. [The README](../../README.md#limits) and [testing.md](../../docs/testing.md) say what has run.
 Nor is it a claim that those parts are right: a stricter stand-in for CUDA's driver has since shown [several](gpu-graph-capture-ends-job.md) [bugs](gpu-send-overtakes-plain-copy.md), each of which has its own entry.
 
+**Test.** None of its own, since nothing was changed.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

@@ -16,6 +16,8 @@ Where none can be called, this is a part of [chain-of-short-faults-kills](chain-
 **Test.** `LinkVerdict.AWitnessThatPausesStillTellsOfACutButNotOfItsPause` and `ACutIsToldOfAlthoughThePeerSleepsThroughItsEnd`, and `test_cuts_of_two_racks_whose_witness_sleeps` in `tests/fault/test_verdict.py`.
 For the last two cases, `Witnesses.ShortCutsOfTwoRacksDoNotAddUpWhileTheTreeSleeps`, and `LongChains` in `tests/fault/test_verdict.py` (only in `make test-verdict`). The reviews below are older than their fix.
 
+**Cost.** A machine with a link that has been silent for 1 s sends five [calls](../witnesses.md) every 100 ms. No other cost was recorded.
+
 **Review.** Of the first half of the fix: three of the four original cases now run on. Stops of 11.5 s stayed fatal beside a neighbour's pause, and so did cuts of 11.5 and 13 s with a pause in their middle. It found two faults, of which the second has since been undone.
 
 - The fourth case still ends a healthy job, in 5 of 5 runs. There the witness is stopped from 8 s on for 3 or 5 s, and so wakes well after its cut has healed. By reading, its outage then seems to begin too late.

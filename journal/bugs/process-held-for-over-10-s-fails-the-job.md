@@ -10,4 +10,6 @@
 That a slow file system is only delay is [a rule of the file calls](../../src/mpi/files/README.md), during which a rank goes on answering. An agent that cannot run its code
 relays nothing. Installing Sluice on a local disk avoids that.
 
+**Test.** `launch.silence_limit`.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

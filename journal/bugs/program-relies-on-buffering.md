@@ -8,4 +8,6 @@
 standard send wait for its receive. No library with bounded memory can finish them all. The deadlock is announced, which
 `status.deadlock.Deadlock.too_little_buffering_is_said_once_and_ends_nothing` checks.
 
+**Test.** `status.deadlock.Deadlock.too_little_buffering_is_said_once_and_ends_nothing`.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

@@ -1,5 +1,7 @@
 # Some recoveries take over 100 ms
 
+**Found by.** The developers, in their runs on 1,000 machines.
+
 **How it shows.** With 4,096 computing ranks on 400 virtual machines of one core, [13 of 364 recoveries](../third-thousand.md#recoveries) took longer than P3's 100 ms, and the longest took 149.
 With halos of 1 MiB on 48 machines of 8 cores it was [1 of 256](../flight-limit.md#with-lanes-and-ample-credit). The first release had 15 of 224 on 1,000 machines, where this code has not run.
 

@@ -7,4 +7,6 @@
 **Why it is no bug.** The kernel does not let us replace that file, and exit code 0 promises a written report. So the choice is between failing at once, with a line that names the path, and
 failing after the job has run. No running job is stopped: [a placeholder](report-in-shared-folder.md) holds the name from the start. A folder of one's own avoids it.
 
+**Test.** `tests/launch/output/test_report_file.py` covers other users.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

@@ -12,6 +12,8 @@ a wrong answer or a false exit code of 0. Seven other finds were mended at once,
 | Stop a host's ranks, kill its `sluice-*` processes, and continue the ranks during the next attempt | They ran for 3 s beside it | With `--restarts` each rank inherits a pipe whose last writers are the keeper and the sweeper. When both are gone, the kernel sends SIGKILL to the rank's group (`F_SETOWN`, `F_SETSIG`), even if it is stopped |
 | Under `--join --restarts`, cut off a host before the links are up | Its ranks could run for minutes beside the next attempt, since a start is patient | There, ranks start only when all links are up. From then on a cut ends them within the time that the others wait |
 
+**Cause.** Each row has its own. What is still open has one: the end of a line cannot tell a dead peer from a cut.
+
 **Other options.** `PR_SET_PDEATHSIG` would kill ranks when only their agent dies, although they are owed their error, and it misses a wrapper's program. A timer in each rank that is set to the lease's end would also cover ranks that
 are continued while Sluice's processes stay stopped. But it needs the library, so it misses wrappers and all that precedes `MPI_Init`. A vote among the machines' verdicts would not name the lost one, since after the cut they all adopt the first.
 

@@ -10,5 +10,7 @@ One path reads without that look, while writers are told to hold back. There a r
 
 This rests on reading. No trial has held a reader in the window.
 
+**Test.** None of its own, since nothing was changed.
+
 **Review.** Agreed, by an independent tester who read the code too, and ran no trial either. The head's store in `rewind` and the flag's load in `on_inbox_read` and `wake_inbox_waiters` are sequentially consistent, so a writer whose second try
 fell into the window is seen. The agent rewinds outboxes as well, which the entry leaves out; `awaits_outbox_room` has the same handshake. On the path without a look, the window gives no state that a full inbox does not give.

@@ -8,6 +8,6 @@
 
 **Fix.** It now forgets it as soon as any plan runs.
 
-**Test.** In `tests/launch/restarts/test_kept_signals.py`: `test_a_spare_forgets_a_signal_that_an_earlier_attempt_has_had`.
+**Test.** In `tests/launch/restarts/test_kept_signals.py`: `test_a_spare_forgets_a_signal_that_an_earlier_attempt_has_had`. With the fix taken out, it finds the signal pending in one of the two ranks.
 
 **Cost.** None.

@@ -1,5 +1,7 @@
 # An agent that gets no processor is taken for lost by other machines
 
+**Found by.** The developers, who recorded it as the rest of a bug that they had fixed (bccf75c4).
+
 **How it showed.** It is what remained of [cpu-quota-kills-job](cpu-quota-kills-job.md). In a job of several machines, an agent
 that waited for over 10.9 s for a processor ended the job with "machine M was silent". So did a starved agent that a
 rank could not see in `/proc`, because that rank had a PID namespace of its own.

@@ -7,4 +7,6 @@
 **Why it is no bug.** [The manual](../../docs/restarts.md) promises restarts with just these conditions. Input that cannot be given again would make the next attempt compute something else, and keeping all of it
 would break P5. The front is what decides on restarts; with `--join` there is none, and any machine may be lost. In each case the job fails as P6 says, and does not pass for a success.
 
+**Test.** None of its own, since nothing was changed.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

@@ -1,5 +1,7 @@
 # A stranger on the fabric can disturb a job that uses libfabric
 
+**Found by.** The developers, who had written it down in the page on security.
+
 **How it showed.** docs/security.md admitted it, and two tests now show it. A read that outlasts its send saw what the program had put into
 the buffer since, and would crash the rank if the buffer was unmapped. And 300 idle callers at each port of the provider `net` left a rank
 with 256 descriptors unable to open a file. `ofi_rxm` also kept 150 to 280 MB of a stranger's messages after 2 s, and about 20 KiB for each connection.

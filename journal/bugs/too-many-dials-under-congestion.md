@@ -8,4 +8,6 @@
 
 **Fix.** dd810c93, before `bed7af62`. [The rules and what each gained](../congestion.md#too-many-dials).
 
-**Test.** That test, unchanged. None of 20 runs failed afterwards.
+**Test.** `fault.congestion.OnlyDelay.congestion_without_datagrams`, unchanged. None of 20 runs failed afterwards.
+
+**Cost.** A congested link without UDP asks up to 2.5 s later.

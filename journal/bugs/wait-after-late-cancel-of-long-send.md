@@ -1,5 +1,7 @@
 # A wait after a late cancel of a long send needs the receiver
 
+**Found by.** The developers, who recorded it as the rest of a bug that they had fixed (47bb86df).
+
 **How it showed.** It is what remained of [wait-after-cancel-needs-receiver](wait-after-cancel-needs-receiver.md). A
 matched probe took a send, and the sender then cancelled it and waited. The wait lasted until `MPI_Mrecv` if the send
 was synchronous, or a standard send of over 64 KiB. No message was lost.

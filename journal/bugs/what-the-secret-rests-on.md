@@ -11,4 +11,6 @@
   A variable that the user has `srun` export travels before any of Sluice's code runs. The manual said both at `bd9037a`.
 - **The fallback AES, and the lack of an outside review.** These are risks. Nobody has shown a key recovered or a frame forged, and no attempt is recorded. Either would be a new bug.
 
+**Test.** None of its own, since nothing was changed.
+
 **Review.** A second reader agrees with this argument, and ran nothing for it.

@@ -5,5 +5,7 @@
 **Why it is no bug.** The manual promises that 8 MiB can be sent to a rank that makes no call. The test counted on the inbox for the rest.
 Beyond that bound a send waits for its receiver, as MPI allows.
 
+**Test.** None of its own, since nothing was changed.
+
 **Review.** Agreed, by an independent tester. [The manual](../../docs/protocol.md#how-much-credit) says that a rank must wait once it has sent more than about 8 MiB to busy ranks, and 9.4 MiB is beyond that.
 The record names neither the test nor how it failed, so the review could not repeat it, and takes that amount from the record.
