@@ -6,9 +6,10 @@ import signal
 import subprocess
 import time
 import unittest
+from unittest import mock
 
 import processes
-from job_test import SOURCE, JobTest
+from job_test import BUILD, SOURCE, JobTest
 
 NOBODY = ("setpriv", "--reuid=65534", "--regid=65534", "--clear-groups")
 needs_root = unittest.skipUnless(os.geteuid() == 0, "needs root")
@@ -67,6 +68,15 @@ class Isolation(JobTest):
             processes.send_signal(pids, signal.SIGKILL)
             time.sleep(0.2)
             self.assertTrue(processes.is_alive(first.pid))
+
+    def test_an_older_process_that_a_list_has_missed_is_not_laid_to_a_job(self):
+        """A walk down the tree misses an orphan that moves up meanwhile."""
+        older = subprocess.Popen(["sleep", "600"])
+        time.sleep(0.05)  # the kernel tells births apart only by its ticks
+        walks, walk = iter([lambda _: []]), processes.descendants
+        with mock.patch.object(processes, "descendants", lambda pid: next(walks, walk)(pid)):
+            self.run_job(BUILD / "bench/growth", "--turns", 1, "alltoall:300", ranks=2)
+        self.assertIsNone(older.poll())
 
     def test_a_failure_or_a_crash_still_fails(self):
         self.assertIn("2 tests failed out of 3", self.ctest("^(passes|fails|crashes)").stdout)
