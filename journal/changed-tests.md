@@ -669,5 +669,8 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | NR72 | Two tests that have lost their marks skip under sanitizers (3a3af3f5) | **As strict,** since the mark skipped them too. |
 | NR73 | The test of a parent that is cut off with the collector is replaced (92378fcb) | **As strict or stricter** in what it asserts. Its cut is longer, which was not called for. |
 | NR74 | The test of a machine 0 with few descriptors is an expected failure again (574f40c8) | **Weaker:** one machine's line suffices. Restore all three with the fix. |
-| NR75 | The test of which sources get `mpifort`'s options (5c7020da), and that of an orphaned step, which is an expected failure again | **Not reviewed yet.** |
-| NR76 | In `launch.binding`, rank 0 lags by 100 µs a step; limits and assertions are the same. Under ASan on a quiet host the rank had stayed for 60 s. It counts only the slices that it loses while it spins, and we infer that a slow build spins too little. The lag makes it spin | **Not reviewed yet.** |
+| NR75 | The test of which sources get `mpifort`'s options (5c7020da), and that of an orphaned step, which is an expected failure again | **Both are sound.** The first still compares objects byte for byte. The source that passes on a local array must now equal gfortran's with the one option that a wrong answer called for, and a new source without that must get none. The orphaned step's fix was undone for a worse bug (69927074). Its test demands the same, within 45 s and not 120, and a new one guards against the worse bug. |
+| NR76 | In `launch.binding`, rank 0 lags by 100 µs a step; limits and assertions are the same. Under ASan on a quiet host the rank had stayed for 60 s. It counts only the slices that it loses while it spins, and we infer that a slow build spins too little. The lag makes it spin | **Looser; undone.** The test was right, and had found [a bug](bugs/rank-stays-on-a-busy-core.md). It has its first workload again. |
+| NR77 | The forgotten connection has a second form, with an open lane that is forgotten too (NR68) | **An addition.** The old form is unchanged. With TCP's keepalive taken out, both fail. |
+| NR78 | `stop_twice` also waits until each stopped agent has had a turn, before the second stop | **The old test was wrong:** [a step did not prove that](steady-tests.md#two-stops-that-were-one). No limit or assertion changed. **Its author wrote this row.** |
+| NR79 | The doorbell's unit test no longer demands that a doorbell is one word | That guarded only the test's own cast, which needs no more than that the word comes first. **Its author wrote this row.** |

@@ -199,6 +199,7 @@ The tests under other launchers now give agents 5 s to leave after a failure, an
 
 `a_rank_leaves_a_busy_core_and_tries_it_again` once waited 60 s in vain, beside the rest of the suite at a load of 90. A rank leaves its core after losing it four times within 50 ms.
 We infer that with several rivals on each core, every loss lasted too long for that. The test means to make one core busy, so `launch.binding` now has the machine to itself. Its limits are unchanged.
+That guess was wrong, or not the whole cause: it failed again on a quiet host, through [a bug](bugs/rank-stays-on-a-busy-core.md).
 
 ## Failures whose output was lost
 
@@ -206,13 +207,24 @@ Seven tests had each failed once at a load of 100 or more. We ran them on two co
 
 | Test | Runs | What we found |
 |---|---|---|
-| `a_forgotten_connection_is_closed…`, 256 KiB short | 120 passed, without the loops | The scene waits for two new TCP sockets, and takes them for its connections. But a lane opens at just that time, as a third socket in 7 of 8 runs. If the lane is among the first two, the next message rightly begins in chunks. The test now runs without lanes, as the other one that counts sockets does. |
+| `a_forgotten_connection_is_closed…`, 256 KiB short | 120 passed, without the loops | The scene waits for two new TCP sockets, and takes them for its connections. But a lane opens at just that time, as a third socket in 7 of 8 runs. If the lane is among the first two, the next message rightly begins in chunks. The test now runs without lanes, as the other one that counts sockets does. A second form has lanes, and tells them from connections. |
 | `congestion.Fatal.cut_too_long` | 2 of 4 failed under ASan, none of 4 without | The job survived its cut of 11.5 s. That is [the stated cost](bugs/starved-agent-kills-job.md) of excusing an agent that has waited a second for a processor; we did not trace the verdict itself. |
 | `only_datagrams_pass`, `a_fenced_machine_is_killed` | 1 of 4 each failed under ASan, none of 4 without | The job was too slow to reach its fault in 60 or 120 s. Whenever it got there, the verdict was right. |
 | `slurm_restarts`, `slurm_pmix`, `slurm_start` | 3 of each passed | Nothing. |
 
 A run of 1,545 release tests at a load of 130 to 215 failed two others. One was [a bug](bugs/old-news-keeps-a-cut-off-keeper-waiting.md).
-In `everything_stopped`, an agent reported one stop of 19.3 s where the test had made two of 9.5 s. So it had no turn in the 0.3 s between them, and they [added up](bugs/faults-with-short-gaps-add-up.md). That test is unchanged.
+In `everything_stopped`, an agent reported one stop of 19.3 s where the test had made two of 9.5 s. So it had no turn in the 0.3 s between them, and they [added up](bugs/faults-with-short-gaps-add-up.md). See [below](#two-stops-that-were-one).
 
 Linux shares the processors among sessions first. The fault tests' agents are all in ctest's session, so beside busy processes with sessions of their own they get very little.
 A session for each test would change that, but the idle class of the builds beside them counts only within a session, so we have not tried it.
+
+## Two stops that were one
+
+`stop_twice` stops some processes for 9.5 s, waits for one step of the job, and stops them again. But rank 0 can end a step with what was sent before the first stop. We stopped a job 60 times, and continued all of it but one agent: twice a step ended all the same.
+On a crowded host that agent may get no turn before the second stop. It has then stood still for 19 s on end, and is right to end the job. So the test now also waits until each stopped agent has gone to sleep twice, which means a turn in between.
+
+## A test that waits for a timer
+
+`a_long_checkpoint_outlives_a_front_that_is_killed_after_sigterm` allows 120 s for all processes to go, and takes about 107. The ranks are done after 38 s. The rest is the dead front's sweeper, which [keeps the sign for reruns up](bugs/sign-for-reruns-outlasts-a-finished-job.md)
+for the grace of 100 s, since this job does not count as finished. That is a timer and no work: the whole test took 108 s at a load of 130 to 170, and passed 4 of 4 runs under ASan at such a load. To fail, a sleeping process would have to wake over 10 s late,
+which would fail most fault tests too. The test is unchanged.
