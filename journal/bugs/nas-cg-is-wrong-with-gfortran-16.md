@@ -19,4 +19,8 @@ The standard asks for `asynchronous` here, which older programs lack.
 **Test.** `languages.optimised_buffers.OptimisedBuffers`. Without the fix, 24 of its 55 cases under `mpif.h` are wrong at `-O1` with gfortran 12, and 36 with 16.
 
 **Cost.** Those sources lose points-to analysis and link-time optimisation. Seven NAS kernels of class W, with gfortran 12, `-O3` and one rank, took 0.86 to 1.16 times their former CPU time,
-in one run each on a busy host, which cannot show a smaller change. Sources that plain `gfortran` compiles [get no option](fortran-mpichs-binary-escapes-the-checks.md).
+in one run each on a busy host, which cannot show a smaller change.
+**A plain stencil can lose much more.** GCC learns in that pass that dummy arrays do not overlap, and without it does not vectorise a loop over nine of them. An independent tester of the clients
+added one call of a timer to such a source, and took CPU time alternately, three times each, on a busy host. With gfortran 12, 0.64 to 0.82 s became 1.82 to 1.98 at `-O3`, and 0.49 to 0.62 became 1.77 to 2.91 with `-march=native`.
+With gfortran 16 and the latter, 0.40 to 0.47 became 2.01 to 2.87. We kept the fix, since a source cannot show whether the timer starts a request.
+Sources that plain `gfortran` compiles [get no option](fortran-mpichs-binary-escapes-the-checks.md).

@@ -17,4 +17,15 @@ std::optional<mpi::ArraySection> Descriptor::section() const {
   return section;
 }
 
+bool Descriptor::skips_no_element() const {
+  std::ptrdiff_t elements = 1;
+  for (int index = 0; index < rank; ++index) {
+    const auto& [stride, lower_bound, upper_bound] = dimensions[index];
+    if (upper_bound == lower_bound) continue;
+    if (stride != elements) return false;
+    if (__builtin_mul_overflow(elements, upper_bound - lower_bound + 1, &elements)) return false;
+  }
+  return true;
+}
+
 }  // namespace sluice::fortran

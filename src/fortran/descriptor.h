@@ -36,6 +36,9 @@ struct Descriptor {
     return rank == 0 || (span == static_cast<std::ptrdiff_t>(element_bytes) && !may_be_temporary());
   }
 
+  // The stride of a dimension with one index does not count.
+  bool skips_no_element() const;
+
   // Whether the array is the result of TRANSPOSE, for which the compiler only swaps the strides of
   // the operand. Its bounds do not tell whether that operand is a temporary.
   bool is_transposed() const {

@@ -43,6 +43,7 @@ void* _gfortran_internal_pack(const Descriptor* array) {
         "Sluice: an argument is a pointer to a component, as after p => points%%x, for which "
         "gfortran would pass other elements; rebuild with points%%x itself, or with a copy");
   }
+  if (!has_wide_span && array->skips_no_element()) return array->base;
   void* copy = gfortrans_pack(array);
   if (has_wide_span) packed_in_doubt = {copy, packed_in_doubt[0]};
   if (copy == array->base) return copy;

@@ -4,6 +4,7 @@
 //
 // - gfortran's library packs the wrong elements of a pointer to a component. That ends the job.
 // - The copy is freed once it is unpacked, even if a request still uses it. That ends the job.
+// - It copies even a(i:i, j:j), which code that packs in line passes as it is. That is left out.
 // - An unchanged copy is written back even into a constant, which would crash. That is left out.
 #pragma once
 

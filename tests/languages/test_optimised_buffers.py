@@ -142,11 +142,12 @@ class OptimisedBuffers(SourcesTest):
         module = f"module ours\ncontains\n{wrappers(MODULE)}end\n"
         self.check(MODULE, WRAPPED, USES, module, uses="use ours")
 
-    def loses_the_analysis(self, declaration, statement):
+    def loses_the_analysis(self, declaration, statement, *options):
         case = CASE.format(name="only", declaration=declaration, first="got", body=statement)
         text = f"module cases\n{HEADER}\ninteger shared(2)\ncontains\n{case}end\n"
         sources = self.sources([text])
-        return "-fno-tree-pta" in self.build(OURS, *sources, "-S", "-fverbose-asm").read_text()
+        listing = self.build(OURS, *sources, "-S", "-fverbose-asm", *options).read_text()
+        return "-fno-tree-pta" in listing
 
     def test_any_one_local_buffer_brings_the_option(self):
         for kind, (declaration, buffer, _) in VARIABLES.items():
@@ -162,3 +163,121 @@ class OptimisedBuffers(SourcesTest):
     def test_a_source_with_only_blocking_calls_is_spared(self):
         statement = f"call MPI_Send(b, {MESSAGE}, i)"
         self.assertFalse(self.loses_the_analysis("integer b(2)", statement))
+
+    def test_a_private_copy_of_a_global_buffer_is_local(self):
+        for clause in "", "private(shared)", "firstprivate(shared)", "default(private)":
+            with self.subTest(clause):
+                call = f"call MPI_Irecv(shared, {MESSAGE}, request, i)"
+                region = f"!$omp parallel {clause}\n{call}\n!$omp end parallel"
+                self.assertEqual(self.loses_the_analysis("", region, "-fopenmp"), bool(clause))
+
+
+HALOS = f"""module halos
+{MODULE}
+private
+public halo_init, exchange, starts
+interface halo_init
+module procedure init
+end interface
+integer :: request = MPI_REQUEST_NULL
+contains
+subroutine init(b)
+integer b(2)
+call MPI_Recv_init(b, {MESSAGE}, request, i)
+end
+subroutine starts(b)
+integer b(2)
+call init(b)
+end
+subroutine exchange()
+integer :: round = 0
+round = round + 1
+call MPI_Start(request, i)
+call MPI_Send(round, {MESSAGE}, i)
+call MPI_Wait(request, MPI_STATUS_IGNORE, i)
+end
+end
+"""
+SOLVER = """module solver
+use halos
+{module}
+contains
+{procedures}
+subroutine solve(total, given)
+integer total, b(2), round
+{declarations}
+{begin}
+total = 0
+do round = 1, 3
+b = 0
+{step}
+total = total + b(1)
+end do
+end
+end
+"""
+HARMLESS = "subroutine init(b)\ninteger b(2)\nb = 0\nend"
+SOLVES = """use solver, only: solve
+{before}
+integer total
+call MPI_Init(i)
+call solve(total, {given})
+call MPI_Finalize(i)
+print '(a, 1x, i0)', 'total', total
+end
+"""
+OVERRIDES = """module extension
+use halos
+use solver
+type, extends(base) :: child
+contains
+procedure, nopass :: init => starts
+end type
+end
+"""
+
+
+class LoneBuffers(SourcesTest):
+    """The solver's source has no other call that would bring the option."""
+
+    def check(self, begin, *others, before="", given="0", **parts):
+        parts = {"module": "", "procedures": HARMLESS, "declarations": "integer given"} | parts
+        solver = SOLVER.format(begin=begin, **({"step": "call exchange()"} | parts))
+        main = SOLVES.format(before=before, given=given)
+        program = self.build(OURS, *self.sources([HALOS, solver, *others, main]), "-O2", "-w")
+        self.assertIn("total 6", self.run_job(program, ranks=1)["output"])
+
+    def test_another_modules_procedure_has_the_name_of_a_harmless_one(self):
+        self.check("call halo_init(b)")
+
+    def test_such_a_namesake_is_called_through_a_procedure(self):
+        relay = "subroutine relay(b)\ninteger b(2)\ncall halo_init(b)\nend"
+        self.check("call relay(b)", procedures=f"{HARMLESS}\n{relay}")
+
+    def test_another_source_overrides_a_harmless_binding(self):
+        self.check(
+            "call given%init(b)",
+            OVERRIDES,
+            module="type base\ncontains\nprocedure, nopass :: init\nend type",
+            declarations="class(base) given",
+            before="use extension, only: child\ntype(child) edge",
+            given="edge",
+        )
+
+    def test_a_displacement_comes_from_loc(self):
+        self.check(
+            "at = loc(b)\ncall MPI_Type_create_hindexed(1, [1], at, MPI_INTEGER, kind, i)\n"
+            "call MPI_Type_commit(kind, i)",
+            module=MODULE,
+            declarations="integer given, kind\ninteger(8) at(1)",
+            step="call MPI_Sendrecv(round + 0, 1, MPI_INTEGER, 0, 0, &\n"
+            "MPI_BOTTOM, 1, kind, 0, 0, MPI_COMM_SELF, MPI_STATUS_IGNORE, i)",
+        )
+
+    def test_a_source_that_calls_only_its_own_harmless_procedure_is_spared(self):
+        solver = SOLVER.format(
+            module="", procedures=HARMLESS, declarations="", begin="call init(b)", step=""
+        )
+        sources = self.sources([solver.replace("use halos", "")])
+        listing = self.build(OURS, *sources, "-S", "-fverbose-asm").read_text()
+        self.assertNotIn("-fno-tree-pta", listing)

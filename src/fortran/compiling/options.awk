@@ -31,9 +31,15 @@ $3 == "_gfortran_internal_pack" && ($1 in fault || array_of($1) in is_polymorphi
 # MPI_Wait then seems unable to touch a local variable, which may stay in a register across it.
 # Without points-to analysis, any call may touch any variable whose address was taken.
 
+# OpenMP and OpenACC make their private copies after the listing.
+$1 == "#pragma" && /private[()]|reduction\(|linear\(/ { has_private_copies = 1 }
+/^}/ { has_private_copies = 0 }
+
 # Any call may touch a module's variable, or what a dummy argument stands for. Values are never read again.
 function may_be_local(address) {
-  if (address !~ /[a-z]|^D\./ || address ~ /_MOD_/) return 0
+  if (address !~ /[a-z]|^D\./) return 0
+  if (has_private_copies) return 1
+  if (address ~ /_MOD_/) return 0
   return address ~ /^&[^*@]*$/ || dummy_of(address) !~ /^[1-9]/
 }
 
@@ -45,12 +51,37 @@ function may_keep_address(call, place) {
 
 {
   for (nth = 1; select_call(nth); nth++) {
+    # A displacement may be any variable's address, as from LOC.
+    if (callee ~ /^p?mpir?_(type_(create_)?(h|struct|resized)|.*alltoallw)/) wish("-fno-tree-pta")
     for (place = split_addresses(call_text, arguments); place > 0; place--) {
       if (may_be_local(arguments[place]) && may_keep_address(without_underscores(callee), place)) {
         callee_needs[plain_name(callee), "-fno-tree-pta"] = 1
       }
     }
   }
+}
+
+# ---- Which procedures may reach MPI
+
+# A binding may be overridden in another source.
+{
+  for (nth = 1; select_call(nth); nth++) {
+    called_as[plain_name(callee), index($0, "->" callee " (") ? "" : linked_name_of_callee()] = 1
+  }
+}
+
+function is_called_by(name, linked_name,    names, at) {
+  for (at = names_for_callers(name, names); at > 0; at--) if (names[at] == linked_name) return 1
+  return 0
+}
+
+# Finds this source's procedures whose names are also those of others that it calls, and their callers.
+function find_namesakes(namesakes,    key, pair) {
+  for (key in called_as) {
+    split(key, pair, SUBSEP)
+    if (!may_reach_mpi(pair[1]) && !is_called_by(pair[1], pair[2])) namesakes[pair[1]] = 1
+  }
+  add_callers(namesakes)
 }
 
 function may_reach_mpi(name) { return !(name in definitions) || name in calls_outside }
@@ -61,8 +92,9 @@ END {
     if (may_reach_mpi(parts[2])) calls_outside[parts[1]] = 1
   }
   add_callers(calls_outside)
+  find_namesakes(has_namesake)
   for (key in callee_needs) {
     split(key, parts, SUBSEP)
-    if (may_reach_mpi(parts[1])) wish(parts[2])
+    if (may_reach_mpi(parts[1]) || parts[1] in has_namesake) wish(parts[2])
   }
 }
