@@ -289,12 +289,12 @@ class OnTheNetwork(FenceTest):
 class Blame(FenceTest):
     """The last machine overflows itself while it is cut off."""
 
-    def stall_of(self, machines, cut_off):
+    def stall_of(self, machines, cut_off, seconds=PATIENCE_S, **options):
         network, bursts = Network(machines), 8
-        job = PuppetJob(self.scratch, machines, network)
-        network.cut(cut_off, PATIENCE_S)
+        job = PuppetJob(self.scratch, machines, network, **options)
+        network.cut(cut_off, seconds)
         job.pair(job.collector)[0].bursts_ordered = bursts
-        time.sleep(PATIENCE_S)
+        time.sleep(seconds)
         for _ in range(bursts):
             job.order_burst()
         first, *_ = self.assert_ends_right(job)
@@ -320,7 +320,15 @@ class Blame(FenceTest):
         self.assertIn(self.stall_of(4, [1, 3])["machine"], (1, 3))
 
     def test_a_root_that_is_cut_off_with_the_collector_blames_no_sound_child(self):
-        self.assertIn(self.stall_of(8, [0, 7])["machine"], (0, 7))
+        self.assertIn(self.stall_of(8, [0, 7], seconds=4)["machine"], (0, 7))
 
     def test_the_second_root_that_is_cut_off_with_the_collector_blames_no_sound_child(self):
-        self.assertIn(self.stall_of(8, [4, 7])["machine"], (4, 7))
+        self.assertIn(self.stall_of(8, [4, 7], seconds=4)["machine"], (4, 7))
+
+    def test_machine_0_is_not_blamed_for_a_silent_child_that_hides_half_of_the_job(self):
+        """Machines 5 to 8 are below machine 1, and machine 5 is the second root."""
+        self.assertIn(self.stall_of(9, [1, 5], seconds=4, tree_radix=4)["machine"], (1, 5))
+
+    def test_a_root_that_is_cut_off_with_half_of_its_children_blames_no_sound_machine(self):
+        """The second root's children are machines 6, 7, 8 and 0."""
+        self.assertIn(self.stall_of(9, [5, 6, 8], seconds=4, tree_radix=4)["machine"], (5, 6, 8))

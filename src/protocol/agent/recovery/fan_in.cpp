@@ -30,11 +30,6 @@ void FanIn::begin(std::uint64_t epoch, Time now) {
   due_ = now + limits_.timeout_at_height(tree_.height());
 }
 
-bool FanIn::lacks_most_children() const {
-  const auto has_reported = [&](const auto& child) { return child && child->body.epoch == epoch_; };
-  return 2 * std::ranges::count_if(children_, has_reported) < std::ssize(children_);
-}
-
 // Returns whether the evidence is final.
 bool FanIn::gather(const Evidence& own) {
   Evidence gathered = own;

@@ -50,7 +50,6 @@ class FanIn {
   bool advance(const Evidence& own, Time now);
   const Evidence& subtree() const { return subtree_; }
   Time deadline() const;
-  bool lacks_most_children() const;
 
  private:
   bool gather(const Evidence& own);

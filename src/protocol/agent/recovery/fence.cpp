@@ -144,4 +144,13 @@ std::optional<Fence> find_fence(const Evidence& evidence, const MachineSet& late
   return fence;
 }
 
+bool is_root_outnumbered(const MachineSet& heard, const JobSettings& job, Tree::Which which) {
+  std::int32_t silent = 0;
+  for (NodeId node = 0; node < job.shape.nodes; ++node) {
+    const std::optional<NodeId> parent = Tree::parent_of(job, node, which);
+    silent += !heard.contains(node) && parent && heard.contains(*parent);
+  }
+  return silent > heard.size();
+}
+
 }  // namespace sluice

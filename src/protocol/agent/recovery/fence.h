@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/agent/base/tree.h"
 #include "protocol/agent/recovery/machine_set.h"
 
 namespace sluice {
@@ -80,5 +81,9 @@ class Latecomers {
 // decides. No machine is named for its links with `latecomers`.
 std::optional<Fence> find_fence(const Evidence& evidence, const MachineSet& latecomers,
                                 std::int32_t nodes, NodeId root, std::size_t most);
+
+// Whether a tree's root is on the smaller side of a cut. A silent machine hides all below it, who
+// may be on either side, so only those count against the root whose parent has been heard.
+bool is_root_outnumbered(const MachineSet& heard, const JobSettings& job, Tree::Which which);
 
 }  // namespace sluice

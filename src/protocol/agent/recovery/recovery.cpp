@@ -231,8 +231,9 @@ void Recovery::gather_and_decide(Time now) {
   if (other_root_report_ && other_root_report_->body.epoch == epoch_) {
     evidence.merge(other_root_report_->evidence);
   }
-  // One silent child can hide half of the job.
-  if (2 * evidence.confirmed.size() < job_.shape.nodes && root->lacks_most_children()) {
+  const Tree::Which tree = self_ == 0 ? Tree::Which::kFirst : Tree::Which::kSecond;
+  if (now > stopped_at_ + FreezeWatch::kShortestCut &&
+      is_root_outnumbered(evidence.confirmed, job_, tree)) {
     outnumbered_at_ = now;
   }
   const bool may_fence = now >= stopped_at_ + limits_.fence_timeout;
@@ -289,7 +290,7 @@ void Recovery::resume(Time now) {
 // whole wait on itself, which outweighs what any parent there holds against a child.
 void Recovery::blame_own_side_of_a_cut(Time now) {
   const Duration cut_off = outnumbered_at_ - stopped_at_, whole = now - stopped_at_;
-  if (as_root() && cut_off > FreezeWatch::kShortestCut && 2 * cut_off > whole) {
+  if (as_root() && 2 * cut_off > whole) {
     events_.stall.keep_weightier({Stall::Kind::kLink, self_, whole});
   }
 }

@@ -131,7 +131,7 @@ class Recovery {
 
   Time stopped_at_{};
   Time answered_at_{};     // since when it may blame its children for a wait, or kNever
-  Time outnumbered_at_{};  // when this root last lacked word of most machines
+  Time outnumbered_at_{};  // when this root last seemed to be on the smaller side of a cut
   Duration own_stall_{};   // the latest that its timer has been since the stop
   RecoveryEvents events_;
   Fence fence_;

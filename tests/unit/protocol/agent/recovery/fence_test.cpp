@@ -82,5 +82,27 @@ TEST(Evidence, EitherTreeConfirmsAMachineAndItsBetterReportCounts) {
   EXPECT_EQ(fence_of(first, 10), (Fence{{6}, {{1, 2}, {3, 7}, {5, 8}}}));
 }
 
+// The machines from `first` to `last` are cut off together, and the first root hears its own side.
+bool is_first_root_outnumbered(std::int32_t nodes, NodeId first, NodeId last) {
+  const JobSettings job{.shape = {.ranks = nodes, .nodes = nodes}};
+  const auto is_in_rack = [&](NodeId node) { return node >= first && node <= last; };
+  MachineSet heard(nodes);
+  for (NodeId node = 0; node < nodes; ++node) {
+    const std::optional<NodeId> parent = Tree::parent_of(job, node, Tree::Which::kFirst);
+    if (!parent || (heard.contains(*parent) && is_in_rack(node) == is_in_rack(0))) heard.add(node);
+  }
+  return is_root_outnumbered(heard, job, Tree::Which::kFirst);
+}
+
+TEST(SideOfACut, ARootInASmallRackIsOutnumberedHoweverManyChildrenShareIt) {
+  for (NodeId last = 0; last < 16; ++last) EXPECT_TRUE(is_first_root_outnumbered(33, 0, last));
+  for (NodeId last = 0; last < 255; ++last) EXPECT_TRUE(is_first_root_outnumbered(512, 0, last));
+}
+
+TEST(SideOfACut, MachinesThatSilentChildrenHideDoNotCountAgainstTheRoot) {
+  EXPECT_FALSE(is_first_root_outnumbered(33, 1, 1));
+  for (NodeId last = 1; last < 16; ++last) EXPECT_FALSE(is_first_root_outnumbered(512, 1, last));
+}
+
 }  // namespace
 }  // namespace sluice
