@@ -88,6 +88,9 @@ class Simulated(JobTest):
         for seed in 79865073, 87616773, 92787943:
             self.passes(seed)
 
+    def test_a_slow_job_ends_well_beside_a_cut_that_no_link_meets(self):
+        self.passes(98785219)
+
     def passes(self, seed):
         run = subprocess.run([BUILD / "tests" / "simulator", "--first", str(seed), "--seeds", "1"],
                              capture_output=True, text=True, timeout=200)

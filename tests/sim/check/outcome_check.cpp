@@ -32,6 +32,7 @@ void OutcomeCheck::begin_watching() {
 
 void OutcomeCheck::watch() {
   const Instant now = world_.timeline.now();
+  watch_unused_cut();
   forget_outlived_cut();
   for (RankId rank = 0; fatal_at_ && rank < std::ssize(rank_due_); ++rank) {
     SIM_EXPECT(now <= rank_due_[rank] || world_.ranks[rank].state() >= Rank::State::kFailed,
@@ -82,6 +83,7 @@ void OutcomeCheck::on_fatal(bool must_fail) {
   fatal_at_ = world_.timeline.now();
   must_fail_ = must_fail;
   heals_at_ = kForever;
+  unused_cut_.reset();
   std::ranges::fill(rank_due_, *fatal_at_ + kFailureLimit);
   for (const Host& host : world_.hosts) {
     if (!host.is_gone()) agent_due_[host.node()] = *fatal_at_ + kAgentExitLimit;
@@ -116,6 +118,23 @@ void OutcomeCheck::on_fatal_cut(const std::vector<bool>& side, bool both_ways, D
       if (side[from] != side[to] && (side[from] || both_ways)) silence(from, to);
     }
   }
+}
+
+void OutcomeCheck::on_fatal_pair_cut(NodeId one, NodeId other, Duration length) {
+  SIM_TRACE(world_.timeline, "the cut is between machines {} and {}", one, other);
+  const bool is_first = !fatal_at_;
+  on_fatal_if_noticed();
+  if (is_first) unused_cut_ = {one, other, *fatal_at_ + length};
+}
+
+// Ranks and lanes do without a path, but a link cannot. If the cut had been forgotten by then, its
+// 30 s count from that moment.
+void OutcomeCheck::watch_unused_cut() {
+  if (!unused_cut_) return;
+  const auto [one, other, heals_at] = *unused_cut_;
+  if (!world_.hosts[one].has_link_to(other) && !world_.hosts[other].has_link_to(one)) return;
+  if (!fatal_at_ && world_.timeline.now() < heals_at) on_fatal_if_noticed();
+  unused_cut_.reset();
 }
 
 // Until it has missed a heartbeat, a machine behind a one-way cut says that it hears its peer. So
@@ -168,11 +187,12 @@ void OutcomeCheck::on_job_started() {
   started_at_ = world_.timeline.now();
 }
 
-// A cut that has only put the start off may still fail the job within 30 s. After that it is a
-// healthy job, which may neither fail nor hang, and which takes as long as its work does.
+// A cut that has only put the start off, or that no link has met, may still fail the job within
+// 30 s. After that it is a healthy job, which may neither fail nor hang, and which takes as long as
+// its work does.
 void OutcomeCheck::forget_outlived_cut() {
   if (!fatal_at_ || has_failed_ || world_.timeline.now() < *fatal_at_ + kFailureLimit) return;
-  if (started_ < std::ssize(agent_due_) || started_at_ < heals_at_) return;
+  if (started_ < std::ssize(agent_due_) || (started_at_ < heals_at_ && !unused_cut_)) return;
   fatal_at_.reset();
   std::ranges::fill(rank_due_, kForever);
   std::ranges::fill(agent_due_, kForever);

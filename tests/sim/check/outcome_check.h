@@ -29,6 +29,7 @@ class OutcomeCheck {
   void on_late_frame(NodeId from, NodeId to, Instant due);
   // The job may do without a link, and then need not fail.
   void on_fatal_if_noticed() { on_fatal(false); }
+  void on_fatal_pair_cut(NodeId one, NodeId other, Duration length);
   void on_black_hole_in_congestion();
   void on_job_lost(Duration length);
   void on_machine_lost(NodeId node, Duration length);
@@ -47,9 +48,16 @@ class OutcomeCheck {
   bool succeeded() const { return clean_exits_ == std::ssize(agent_due_) && !fatal_at_; }
 
  private:
+  struct PairCut {
+    NodeId one;
+    NodeId other;
+    Instant heals_at;
+  };
+
   void watch();
   void on_fatal(bool must_fail);
   void allow_survival();
+  void watch_unused_cut();
   void forget_outlived_cut();
   void silence(NodeId speaker, NodeId listener);
   bool is_under_way() const;
@@ -66,6 +74,7 @@ class OutcomeCheck {
   Instant heals_at_ = kForever;  // if the only fatal fault is a cut
   std::vector<bool> cut_side_;   // of that cut
   std::vector<bool> doomed_;     // ranks whose MPI_Finalize must not succeed
+  std::optional<PairCut> unused_cut_;  // the only fatal fault, while no link has needed its path
   std::optional<RankId> lost_rank_;
   std::optional<Instant> named_at_;  // by the first machine to do so
   // When each must know how the job has ended; kForever once it does, or if it need not.

@@ -132,7 +132,7 @@ void Faults::strike_network(const Fault& fault, NodeId node) {
   if (fault.kind == Kind::kPairCut) {
     world_.network.cut(node, peer, fault.length);
     if (random_.percent(50)) world_.network.cut(peer, node, fault.length);
-    return fault.is_fatal() ? world_.outcome.on_fatal_if_noticed()
+    return fault.is_fatal() ? world_.outcome.on_fatal_pair_cut(node, peer, fault.length)
                             : world_.outcome.on_delay(fault.length);
   }
   const int company = random_.one_of({0, 50, 100});

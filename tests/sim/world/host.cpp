@@ -44,6 +44,12 @@ MachineConfig Host::machine_config() const {
   return config;
 }
 
+bool Host::has_link_to(NodeId peer) {
+  const LinkSet& links = machine_.links();
+  const std::vector<AwaitedLink> awaited = links.awaited(clock(world_.timeline.now()));
+  return links.is_up(peer) || std::ranges::count(awaited, peer, &AwaitedLink::peer) > 0;
+}
+
 void Host::wake() {
   last_event_ = world_.timeline.now();
   if (gone_ || std::exchange(woken_, true)) return;

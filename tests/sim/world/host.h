@@ -22,6 +22,9 @@ class Host final : private LocalRanks {
   auto ranks() const { return std::views::iota(first_rank_, end_rank_); }
   const Machine& machine() const { return machine_; }
 
+  // One that is up, or is to come up.
+  bool has_link_to(NodeId peer);
+
   ConnectionBroker& broker() { return broker_; }
   HostLanes& lanes() { return lanes_; }
 
