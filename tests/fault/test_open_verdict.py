@@ -108,7 +108,8 @@ class TellsTooLate(VerdictTest):
         network.cut([2], FOR_GOOD_S)
         strike(job.machine_pids(2), SIGKILL)
         job.flag("go")
-        self.assert_start_fails_in_time(job.cause)
+        self.assert_start_fails_in_time(
+            lambda: all("job-fatal" in job.log(machine) for machine in (0, 1, 3)))
 
     @open_bug("machine-zero-lost-in-the-join", UNTOLD)
     def test_machine_zero_is_cut_off_before_a_guest_has_the_roster(self):
