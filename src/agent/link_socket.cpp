@@ -122,6 +122,13 @@ Duration shortest_round_trip(int socket) {
 
 bool has_segments_in_flight(int socket) { return info_of(socket).tcpi_unacked > 0; }
 
+// Every segment carries an acknowledgement.
+std::optional<Duration> age_of_last_segment(int socket) {
+  const tcp_info info = info_of(socket);
+  if (info.tcpi_segs_in == 0) return std::nullopt;  // this kernel keeps no such records
+  return std::chrono::milliseconds(std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv));
+}
+
 void discard_input(int socket) {
   // With MSG_TRUNC, TCP drops the bytes and never touches the buffer.
   recv(socket, nullptr, 64 * kMiB, MSG_TRUNC | MSG_DONTWAIT);

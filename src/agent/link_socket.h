@@ -1,6 +1,8 @@
 // The socket options of a link's TCP connections.
 #pragma once
 
+#include <optional>
+
 #include "base/types.h"
 #include "os/file_descriptor.h"
 #include "os/socket_address.h"
@@ -27,6 +29,7 @@ void reset_for_all_holders(int socket);
 
 Duration shortest_round_trip(int socket);
 bool has_segments_in_flight(int socket);
+std::optional<Duration> age_of_last_segment(int socket);
 
 // Closing a socket with unread input resets it, and discards what it has yet to send.
 void discard_input(int socket);

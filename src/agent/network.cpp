@@ -267,6 +267,11 @@ bool Network::has_packets_in_flight(ConnectionId connection) const {
   return socket && has_segments_in_flight(socket->fd.get());
 }
 
+std::optional<Duration> Network::age_of_last_packet(ConnectionId connection) const {
+  const Parts::Socket* socket = parts_->find(connection);
+  return socket ? age_of_last_segment(socket->fd.get()) : std::nullopt;
+}
+
 std::size_t Network::descriptor_limit() const { return sysconf(_SC_OPEN_MAX); }
 
 void Network::fill_random(Bytes out) { randombytes_buf(out.data(), out.size()); }

@@ -50,6 +50,9 @@ class Network::Interface final : public Wire {
     network_.close(connection);
   }
   void fill_random(Bytes out) override { network_.random_.fill(out); }
+  std::optional<Duration> age_of_last_packet(ConnectionId connection) const override {
+    return network_.age_of_last_packet(connection);
+  }
 
   std::vector<ConnectionId> ready;
   bool listening = true;
@@ -207,6 +210,13 @@ std::size_t Network::write(ConnectionId id, std::span<const ConstBytes> pieces) 
   return taken;
 }
 
+Duration Network::age_of_last_packet(ConnectionId id) const {
+  const Socket& socket = sockets_[id];
+  if (!socket.flow) return timeline_.now() - socket.last_packet;
+  return timeline_.now() -
+         std::max(socket.flow->last_segment(), sockets_[socket.peer].flow->last_acknowledgement());
+}
+
 void Network::transmit(ConnectionId to, ByteString bytes) {
   Socket& socket = sockets_[to];
   socket.buffered += bytes.size();
@@ -250,6 +260,8 @@ void Network::arrive(ConnectionId id) {
       SLUICE_MARK("sim: bytes were corrupted");
       segment.bytes[random_.below(segment.bytes.size())] ^= std::byte(1 << random_.below(8));
     }
+    socket.last_packet = now;
+    if (cut_until(socket.node, socket.peer_node) <= now) sockets_[socket.peer].last_packet = now;
     socket.readable.insert(socket.readable.end(), segment.bytes.begin(), segment.bytes.end());
     raise(id, segment.bytes.empty() ? &Socket::ended : nullptr);
     socket.arriving.pop_front();

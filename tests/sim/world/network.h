@@ -81,6 +81,7 @@ class Network {
     ByteString readable;
     std::size_t buffered = 0;  // arriving and readable
     Instant stalled_until{};
+    Instant last_packet{};  // within a rack, a write's or its acknowledgement
     bool corrupt_next = false;
     bool writer_waits = false;
     bool dialled = false;
@@ -98,6 +99,7 @@ class Network {
   void send_syn_across(ConnectionId id, Duration retry_after);
   void answer_syn(ConnectionId id, Duration round_trip);
   std::size_t write(ConnectionId id, std::span<const ConstBytes> pieces);
+  Duration age_of_last_packet(ConnectionId id) const;
   void close(ConnectionId id);
   void discard_backlog(ConnectionId id);
   void reset_soon(ConnectionId id);

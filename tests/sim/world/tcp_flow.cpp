@@ -62,6 +62,7 @@ void TcpFlow::launch(NodeId from, NodeId to, std::size_t bytes, std::function<vo
 }
 
 void TcpFlow::on_segment(Number number, Instant sent_at) {
+  last_segment_ = world_.timeline.now();
   if (number < first_) return;
   segments_[number - first_].has_arrived = true;
   std::size_t bytes = 0;
@@ -74,6 +75,7 @@ void TcpFlow::on_segment(Number number, Instant sent_at) {
 }
 
 void TcpFlow::on_acknowledgement(Number expected, Instant sent_at) {
+  last_acknowledgement_ = world_.timeline.now();
   if (expected < first_ || segments_.empty()) return;
   if (expected == first_) return on_duplicate_acknowledgement();
   measure(world_.timeline.now() - sent_at);

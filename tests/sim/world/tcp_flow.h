@@ -29,6 +29,9 @@ class TcpFlow {
 
   std::size_t backlog_bytes() const { return written_ - acknowledged_; }
   Duration round_trip() const { return round_trip_; }
+  // When a packet last reached the receiver's kernel, and the sender's, in order or not.
+  Instant last_segment() const { return last_segment_; }
+  Instant last_acknowledgement() const { return last_acknowledgement_; }
 
  private:
   using Number = std::uint64_t;  // of a segment
@@ -75,6 +78,8 @@ class TcpFlow {
   int timeouts_ = 0;  // in a row
   Instant timeout_at_ = kForever;
   Instant timer_event_at_ = kForever;
+  Instant last_segment_{};
+  Instant last_acknowledgement_{};
 };
 
 }  // namespace sluice::sim

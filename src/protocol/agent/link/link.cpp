@@ -168,6 +168,11 @@ Time Link::ping_due() const {
 // Where datagrams are dropped, dials must catch a short gap between two cuts. But ours may pass,
 // and a peer that got none for long would take the next for the end of a cut.
 void Link::ask(Time now) {
+  if (const Connection* connection = stream_.connection()) {
+    if (const auto age = context_.wire.age_of_last_packet(connection->id)) {
+      health_.on_segment(now - *age);
+    }
+  }
   const bool needs_dials = !context_.has_had_a_datagram() && pinger_.has_asked_long() &&
                            now < pinger_.last_ping() + kMoment &&
                            !context_.congestion.is_present(now) &&

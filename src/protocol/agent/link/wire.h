@@ -29,6 +29,10 @@ class Wire {
   virtual std::size_t packet_bytes(ConnectionId /*connection*/) const { return 1448; }
   // Whether the peer's kernel has yet to acknowledge some.
   virtual bool has_packets_in_flight(ConnectionId /*connection*/) const { return false; }
+  // How long ago any came, even one that is out of order or has no bytes.
+  virtual std::optional<Duration> age_of_last_packet(ConnectionId /*connection*/) const {
+    return std::nullopt;
+  }
   // For all that the process has open.
   virtual std::size_t descriptor_limit() const { return SIZE_MAX; }
 };

@@ -88,7 +88,11 @@ void Health::on_lost() {
 void Health::look_back(Time now) {
   Time cut_began = cut_ended_;
   if (has_been_quiet(now)) {
-    if (context_.has_had_a_datagram()) cut_began = last_packet_;
+    if (context_.has_had_a_datagram()) {
+      cut_began = std::max(last_packet_, last_segment_);
+      // Others are told only of what a queue explains. Later segments are those of a one-way cut.
+      if (last_segment_ < silence_.since() + kProofHolds) segment_before_cut_ = last_segment_;
+    }
     cut_ended_ = now;
   }
   last_packet_ = now;
@@ -110,6 +114,11 @@ void Health::look_back(Time now) {
 void Health::on_ping(Time now) {
   if (has_been_quiet(now)) look_back(now);
   last_packet_ = now;
+}
+
+// One that ends a cut must not pass for its beginning.
+void Health::on_segment(Time at) {
+  if (!has_been_quiet(at)) last_segment_ = at;
 }
 
 bool Health::has_been_quiet(Time now) const {
@@ -206,9 +215,10 @@ void Health::tell_of_outage(Time now) {
   if (hindsight_.is_open_for(silence_.since())) return;
   // A congested link may have stopped counting its peer's frames some seconds before the fault.
   const Duration whole = silence_.length(now);
-  const Duration least =
-      whole - (is_congested_ ? std::max(question_put_off(), Duration{}) : Duration{});
+  Duration least = whole - (is_congested_ ? std::max(question_put_off(), Duration{}) : Duration{});
   if (least < kShortestOutage) return;
+  // Only a silence that would pass for a long fault is shortened, so no other excuses less.
+  if (least >= context_.silence_limit()) least = std::min(least, now - segment_before_cut_);
   const Duration length = std::clamp(context_.config.silence_limit.chosen, least, whole);
   if (context_.outages.note(length, now)) context_.listener.on_outage(length);
 }

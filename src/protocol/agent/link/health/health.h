@@ -63,6 +63,8 @@ class Health {
   // Comes before anything else is made of what has come from the peer's machine.
   void look_back(Time now);
   void on_ping(Time now);
+  // The kernel has had a packet of the connection, which may wait behind a lost one.
+  void on_segment(Time at);
   void advance(Time now) { hindsight_.advance(now); }
   // The ways in which a peer is heard.
   void on_frame(bool is_fresh, bool is_outdated, Time now);
@@ -155,6 +157,8 @@ class Health {
   Time excused_at_ = Time::min();  // the end of a long silence that our own short faults explain
   Time last_packet_{};             // from its machine, whatever that proved
   Time cut_ended_{};               // by the first such packet after none for long
+  Time last_segment_{};            // that our kernel had from it, passed on or not
+  Time segment_before_cut_{};      // the last one, if it came early in that cut's silence
   Duration put_off_ = {};     // its question, in this silence, by bytes that came before the last
   Time first_dial_ = kNever;  // in this silence
   Time reached_at_ = kNever;  // its kernel, for the first time in this silence

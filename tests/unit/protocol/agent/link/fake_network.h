@@ -25,6 +25,9 @@ class FakeNetwork {
     void close(ConnectionId connection) override;
     void fill_random(Bytes out) override;
     bool has_packets_in_flight(ConnectionId connection) const override;
+    std::optional<Duration> age_of_last_packet(ConnectionId) const override {
+      return network.now - last_stray_packet;
+    }
 
     void send(std::size_t bytes) { records.send(links, 1 - self, bytes); }
     std::uint32_t received() { return records.received[1 - self]; }
@@ -37,6 +40,7 @@ class FakeNetwork {
     bool is_paused = false;
     bool is_cut = false;  // nothing that it sends arrives
     bool refuses = false;
+    Time last_stray_packet{};  // one that its kernel could not pass on
     // TCP repeats it after 200 ms, or as soon as a later packet has shown the gap.
     bool loses_next_write = false;
     // Until then its long writes are dropped, unless they are among the first bytes of their

@@ -175,6 +175,23 @@ TEST(LinkVerdict, AnswersThatAreLostBeforeAShortCutDoNotDrawItOut) {
   EXPECT_FALSE(network.lost_anything());
 }
 
+TEST(LinkVerdict, ACutCountsFromTheLastPacketThatTheKernelHad) {
+  for (const Duration cut : {9500ms, 11500ms}) {
+    FakeNetwork network;
+    network.open_both(LinkWatch::kAlways);
+    network.run(1s);
+    network.a->is_cut = network.b->is_cut = true;
+    for (const Duration until_packet : {Duration(2s), cut}) {
+      network.run(until_packet);
+      network.a->last_stray_packet = network.b->last_stray_packet = network.now;
+    }
+    network.run(50ms);
+    network.a->is_cut = network.b->is_cut = false;
+    network.run(10s);
+    EXPECT_EQ(network.lost_anything(), cut > 10s);
+  }
+}
+
 TEST(LinkVerdict, AnswersThatAreLostOnceAShortCutHasHealedDoNotDrawItOut) {
   FakeNetwork network;
   network.open_both(LinkWatch::kAlways);
