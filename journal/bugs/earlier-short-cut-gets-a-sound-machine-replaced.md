@@ -8,6 +8,6 @@
 
 **Fix.** A fatal silence begins at least the silence limit before its failure, so an absence that was over by then does not count. A front had the same mistake.
 
-**Test.** `Regrouping.AnEarlierShortCutDoesNotHideWhoWasCutOff` in `tests/unit/protocol/job/regrouping_test.cpp`.
+**Test.** `Regrouping.AnEarlierShortCutDoesNotHideWhoWasCutOff` in `tests/unit/protocol/job/regrouping_test.cpp`, and the same for a front in `front_blame_test.cpp` beside it.
 
 **Cost.** None.
