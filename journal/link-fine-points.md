@@ -29,7 +29,7 @@ Dials that are refused for 10.9 s are fatal at once, since no queue and no pause
 any spell of under 10.9 s in which the machine reached none of its neighbours in the tree. If the two ends each had a short
 fault, each finds its own in that way. A leaf of the tree cannot tell its parent's fault from its own, so the parent judges for it.
 A full queue may lose the answers for seconds before a cut and after it. So if nothing at all has come for 5 s, the fault is over with the first packet of any kind, and where datagrams pass
-it began with the last.
+it began with the last. That may be a bare acknowledgement, or a segment behind a lost one, [of which only the kernel knows](bugs/burst-before-a-short-cut-kills.md).
 
 A machine in a rack that is cut off still reaches its own rack. So every link of the tree that has been cut for 1.5 to 10.9 s tells the whole
 job when that ends, even if only the peer's kernel answers. A silence also leaves out such an *outage* if the two began or ended within a second of each other. Outside the tree or under

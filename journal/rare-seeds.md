@@ -61,8 +61,10 @@ That has [since been built](bugs/idle-path-cut-told-late.md), with the pings, an
 **A rule that lost.** Disregarding a lone sign whenever the answer after the cut was prompt ended a healthy job, in 1 of 19,614 seeds with congestion, no UDP and a fault of 9.5 s (64379628).
 There the congestion had ended during the cut. Hence the prompt answer before it.
 
-**Seed 98785219 still fails,** one in 100 million, and there the checker is wrong. No link uses the pair that is cut, and the job ends well after 59 s, because it drew a tiny limit on large messages in flight.
-The checker gives a job 30 s after such a cut to end or fail.
+**Seed 98785219 failed,** one in 100 million, and there the checker was wrong. The path between machines 3 and 6 is cut for good, but they have no link. One dial for a connection between ranks meets the cut, and the ranks do without it.
+The job ends well after 65 s, since its large messages move at 36 KB/s between two other machines. The checker gave every job 30 s after such a cut to end or fail, although P6 asks no job to hurry.
+It now does that only if either machine has a link to the other, or wants one. Otherwise the job counts as healthy after those 30 s, so it may neither fail nor hang, and a link that is opened later starts the 30 s anew.
+`test_a_slow_job_ends_well_beside_a_cut_that_no_link_meets` runs the seed.
 
 **What was run.** None of these seeds failed, all from 60000000 up: 778,030 of any kind, 89,369 with congestion, and 43,737 with the mixes of faults above. They ran while the rule of the missed keep-alive was still in.
 

@@ -9,10 +9,8 @@ in 22 of 60 runs with that fix, in 5 of 60 before it, and in 4 of 4 at `1c29f27`
 
 **Fix, in part.** That fix is undone. And where datagrams pass, a cut is now timed from the last packet of any kind, such as the peer's own ping. Then 2 of 20 such jobs were ended, and 1 of 10 on the slow cable.
 
-**Still open** if no packet reaches the link for the last 1.5 s before the cut. We believed that none had crossed the cable then, but a capture showed otherwise: in runs that failed, the tree's paths were without a packet for only 9.4 to 9.6 s.
-We infer that those were bare acknowledgements, or segments behind a lost one, which the kernel does not pass on.
-
-**A fix was built, and is not merged,** since no tester has tried it. The cut began 2.6 s into the flood.
+**The second fix.** Jobs still ended if no packet reached the link for the last 1.5 s before the cut. We believed that none had crossed the cable then, but a capture showed otherwise: in runs that failed, the tree's paths were without a packet for only 9.4 to 9.6 s.
+We infer that those were bare acknowledgements, or segments behind a lost one, which the kernel does not pass on. So a link that asks also reads from `TCP_INFO` when its last segment came. In these trials the cut began 2.6 s into the flood.
 
 | Rule | Healthy jobs ended |
 |---|---|
@@ -21,13 +19,20 @@ We infer that those were bare acknowledgements, or segments behind a lost one, w
 | and the tree's links tell the job of the cut by its length from the last packet | 0 of 16; but 3 of 400,000 simulated jobs outlived a fatal fault |
 | the same, but from the last segment alone, and only if that came in the silence's first 3 s | 0 of 18, and none of those simulated jobs did |
 
-**Test.** `LinkVerdict.AnswersThatAreLostBeforeAShortCutDoNotDrawItOut`.
-Expected to fail, in `tests/fault/test_open_verdict.py`:
+The last rule is the fix, with one change: a silence that is short as it stands is told of at its whole length, as before. So the fix only adds excuses, and takes none away.
+On a loaded host, with the cut 2.6 or 3 s into the flood, it ended none of 16 jobs, against 7 of 16 without it. The simulator's sockets now keep the time of their last packet too.
+
+**Still open** without UDP, where a cut's beginning is never moved: there a segment that TCP repeats would make a long one-way cut look short. It is also open if the queue lets no packet at all of a link through for the last 1.5 s.
+That is the same run as a longer cut for both ends of the link. A link that waits behind its own lost data sends no heartbeats, and so draws no acknowledgements either.
+
+**Test.** `LinkVerdict.AnswersThatAreLostBeforeAShortCutDoNotDrawItOut`, `LinkVerdict.ACutCountsFromTheLastPacketThatTheKernelHad`, `test_only_acknowledgements_pass_just_before_a_short_cut` in `tests/fault/test_false_alarms.py`, and
 `test_a_burst_of_other_traffic_just_before_a_short_cut` (only in `make test-verdict`).
+Expected to fail, in `tests/fault/test_open_verdict.py`:
+`test_only_acknowledgements_pass_just_before_a_short_cut_without_datagrams`.
 
-**Cost.** A one-way cut that turns into a full one counts as two faults for the end that heard until then.
+**Cost.** A one-way cut that turns into a full one counts as two faults for the end that heard until then. Each ping takes one more system call.
 
-**Review.** On the real system, side by side with `02b6347`, no case ended healthy jobs more often. The original burst ended none of 24 jobs, against 1 of 24. What is open still shows: in 1 of 12 jobs with twice that
+**Review of the first fix.** On the real system, side by side with `02b6347`, no case ended healthy jobs more often. The original burst ended none of 24 jobs, against 1 of 24. What is open still shows: in 1 of 12 jobs with twice that
 traffic (against 3), 2 of 12 on the slow cable (3), and 2 of 12 without UDP (4), where a cut's beginning is not moved at all. Seventy random jobs with short faults all ran on. Seventy single cuts and stops of 11.55 s were all fatal, and 17 lasting
 faults, most of them behind a backlog, were told within 21 s. The unit test fails without the fix, and the links' unit tests pass under ASan. The expected-to-fail tests of `make test-verdict` were not run.
 

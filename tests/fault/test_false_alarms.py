@@ -20,7 +20,36 @@ def refuse_caller(network, machine, caller, seconds):
     }}\n""")
 
 
+def starve_and_cut(machine, starved_s, cut_s):
+    """At first only its bare acknowledgements pass, as behind a queue with no room for more.
+    The kernel times both faults."""
+    bare_acknowledgement_bytes = 52
+
+    def timer(name, seconds):
+        return f"""set {name} {{ type ipv4_addr; flags timeout;
+                                 elements = {{ {address(machine)} timeout {seconds * 1000:.0f}ms }} }}"""
+
+    run("nft", "-f", "-", script=f"""table bridge faults {{
+        {timer("starved", starved_s)}
+        {timer("lost", starved_s + cut_s)}
+        chain forward {{
+            ip saddr @starved ip length <= {bare_acknowledgement_bytes} meta l4proto tcp accept
+            ip daddr @starved accept
+            ip saddr @lost drop; ip daddr @lost drop
+        }}
+    }}\n""")
+
+
 class OnlyDelay(VerdictTest):
+    def test_only_acknowledgements_pass_just_before_a_short_cut(self):
+        """The ranks wait meanwhile, since a link sends no heartbeats behind its own data."""
+        job = self.start(Network(4), "alltoall", 1000, 1)
+        time.sleep(1)
+        starve_and_cut(3, starved_s=2.3, cut_s=9.4)
+        self.assert_runs_on(job, 16)
+        job.flag("go")
+        self.assert_ends_well(job)
+
     def test_two_machines_without_a_connection_pause_in_turn(self):
         network, job = self.start_ring(2)
         sleeper, other = job.machine_pids(0), job.machine_pids(1)

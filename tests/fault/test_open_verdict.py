@@ -4,29 +4,21 @@ The classes whose names begin with Long take minutes, or need a quiet host. Only
 runs them.
 """
 
-import subprocess
-import sys
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP
 
 import processes
-from network import TRUNKS, Network, address, run
+from network import TRUNKS, Network, run
 from open_bug import open_bug
 from recorded_job import FOR_GOOD_S, ONLY_DELAY_S, stop_for, strike
-from test_verdict import VerdictTest, tries, two_racks
+from test_false_alarms import starve_and_cut
+from test_verdict import VerdictTest, flood, tries, two_racks
 from traffic_job import follow
 
 # By a verdict of the links, and not by a crash or wrong bytes.
 ENDED = r"(for [\d.]+ s|has given up).*the healthy job has failed"
 UNTOLD = "with no error after 30 s"
 JUST_TOO_LONG_S = 10.4
-
-
-def flood(network, ends, mbit, seconds):
-    """Other people's traffic, both ways."""
-    for source, target in ends, ends[::-1]:
-        subprocess.Popen([*network.on(source), sys.executable, "-B", "flood.py",
-                          address(target), str(mbit), str(seconds)])
 
 
 class EndsAHealthyJob(VerdictTest):
@@ -57,6 +49,15 @@ class EndsAHealthyJob(VerdictTest):
         network.block_datagrams()
         network.cut_with_gaps(2, count=2, seconds=7.1, gap=0.01)  # between two dials
         self.assert_runs_on(job, 23)
+
+    @open_bug("burst-before-a-short-cut-kills", ENDED)
+    def test_only_acknowledgements_pass_just_before_a_short_cut_without_datagrams(self):
+        network = Network(4)
+        network.block_datagrams()
+        job = self.start(network, "alltoall", 1000, 1)
+        time.sleep(1)
+        starve_and_cut(3, starved_s=2.3, cut_s=9.4)
+        self.assert_runs_on(job, 16)
 
     @open_bug("short-cuts-add-up-in-the-join", ENDED)
     def test_short_cuts_at_the_joins_end_have_gaps_shorter_than_a_guests_pause(self):
@@ -197,17 +198,6 @@ class TellsWrongly(VerdictTest):
 
 
 class LongTrials(VerdictTest):
-    @open_bug("burst-before-a-short-cut-kills", ENDED)
-    def test_a_burst_of_other_traffic_just_before_a_short_cut(self):
-        for _ in tries(20):
-            network = Network(6, far_rack=[1, 3, 5])
-            job = self.start(network, "ring", machines=4)
-            network.throttle(1, 250_000)
-            flood(network, (4, 5), mbit=8, seconds=5)
-            time.sleep(3)
-            network.cut([1, 3, 5], 9.4)
-            self.assert_runs_on(job, 13)
-
     @open_bug("start-chokes-a-slow-cable", f"{ENDED}|None, None")
     def test_32_machines_start_over_200_kbit(self):
         network = two_racks(32)

@@ -35,6 +35,13 @@ def two_racks(machines):
     return network
 
 
+def flood(network, ends, mbit, seconds):
+    """Other people's traffic, both ways."""
+    for source, target in ends, ends[::-1]:
+        subprocess.Popen([*network.on(source), sys.executable, "-B", "flood.py",
+                          address(target), str(mbit), str(seconds)])
+
+
 class Simulated(JobTest):
     def test_faults_during_congestion(self):
         run = subprocess.run([BUILD / "tests" / "simulator", "--only-congestion", "--seeds", "400",
@@ -560,6 +567,16 @@ class LongCongestion(TrafficTest):
             job = self.start(network, "alltoall", 60_000, 3, grace=1)
             network.throttle(2, 1_500_000)
             self.endure(network, job, 60)
+
+    def test_a_burst_of_other_traffic_just_before_a_short_cut(self):
+        for _ in tries(20):
+            network = Network(6, far_rack=[1, 3, 5])
+            job = self.start(network, "ring", machines=4)
+            network.throttle(1, 250_000)
+            flood(network, (4, 5), mbit=8, seconds=5)
+            time.sleep(3)
+            network.cut([1, 3, 5], 9.4)
+            self.assert_runs_on(job, 13)
 
     def test_short_messages_beside_a_flood_of_other_traffic(self):
         mbit, seconds = 5, 85
