@@ -71,9 +71,9 @@ class OutcomeCheck {
 
   std::optional<Instant> fatal_at_;
   bool must_fail_ = false;
-  Instant heals_at_ = kForever;  // if the only fatal fault is a cut
-  std::vector<bool> cut_side_;   // of that cut
-  std::vector<bool> doomed_;     // ranks whose MPI_Finalize must not succeed
+  Instant heals_at_ = kForever;        // if the only fatal fault is a cut
+  std::vector<bool> cut_side_;         // of that cut
+  std::vector<bool> doomed_;           // ranks whose MPI_Finalize must not succeed
   std::optional<PairCut> unused_cut_;  // the only fatal fault, while no link has needed its path
   std::optional<RankId> lost_rank_;
   std::optional<Instant> named_at_;  // by the first machine to do so
