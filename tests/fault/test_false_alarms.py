@@ -26,8 +26,8 @@ def starve_and_cut(machine, starved_s, cut_s):
     bare_acknowledgement_bytes = 52
 
     def timer(name, seconds):
-        return f"""set {name} {{ type ipv4_addr; flags timeout;
-                                 elements = {{ {address(machine)} timeout {seconds * 1000:.0f}ms }} }}"""
+        element = f"{address(machine)} timeout {seconds * 1000:.0f}ms"
+        return f"set {name} {{ type ipv4_addr; flags timeout; elements = {{ {element} }} }}"
 
     run("nft", "-f", "-", script=f"""table bridge faults {{
         {timer("starved", starved_s)}
