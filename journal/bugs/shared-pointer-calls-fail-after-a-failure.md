@@ -11,7 +11,7 @@
 - Survivors wait for each other's lock on the count, as they do on NFS, and give up once nobody has changed it for 5 s.
 - Where the open makes the count's file, the first rank's close or `MPI_Finalize` removed it under the others. A failed job now leaves it.
 - A collective move of the pointer is a number in each rank. If the job fails within the move's last agreement, some ranks have moved and some have not, and their saves could overlap.
-  A rank that cannot know keeps failing, which is [an open bug](ordered-write-still-blocks-the-save.md). One that merely waited for the lost rank to begin the call can save.
+  A rank that could not know kept failing, until [a later fix](ordered-write-still-blocks-the-save.md). One that merely waited for the lost rank to begin the call can save.
 
 **Test.** `files.survivors.*`, and `tests/launch/failures/test_saving_through_shared_pointer.py`.
 

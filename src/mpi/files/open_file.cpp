@@ -275,7 +275,7 @@ OpenFile::Advance OpenFile::advance_shared_pointer(const char* call, const Acces
       std::erase_if(overtaken_failures_, is_own);
     }
   }
-  if (failed && shared_pointer->still_counts(failed->move)) return *failed;
+  if (failed && shared_pointer->still_counts(call, failed->move)) return *failed;
   return {true, access.direction(), shared_pointer->advance(call, access.etypes())};
 }
 

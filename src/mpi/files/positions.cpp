@@ -58,9 +58,11 @@ SLUICE_MPI(File_set_view)
           displacement, Datatype::committed(etype), Datatype::committed(filetype),
           &required(representation, "data representation"), !file.has_mode(MPI_MODE_RDONLY));
     });
+    call.agree();
+    file.two_phase.update_hints(call, info);
+    // Last, so that a call which fails has left the view as it was.
     file.shared_pointer->move(call, [](MPI_Offset) { return MPI_Offset{0}; });
     file.change_place([&](OpenFile::Place& place) { place = {view, 0, place.version}; });
-    file.two_phase.update_hints(call, info);
   });
 }
 

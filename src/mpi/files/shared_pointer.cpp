@@ -20,24 +20,45 @@ SharedPointer::SharedPointer(DiskFile& file, const Communicator& ranks, const Hi
       ranks_(ranks.size()),
       position_less_count_(position) {}
 
-void SharedPointer::check_is_usable() const {
+void SharedPointer::prepare_for_use(const char* call) {
   check_job_unless_told();
-  if (may_have_missed_a_move_) fail_job();
+  if (is_forfeited_) fail_job();
+  if (proposal_) settle_move(call);
 }
 
-// If the job fails in it, other ranks may have made the move. Their places and ours could overlap.
-std::uint64_t SharedPointer::agree_on_move(FunctionRef<std::uint64_t()> last_agreement) {
+// `agree_where_to` ends with an agreement, and gives the new `position_less_count_`.
+void SharedPointer::make_move(CollectiveFileCall& call,
+                              FunctionRef<std::uint64_t()> agree_where_to) {
+  Verdict known{position_less_count_, Verdict::kStay};
   try {
-    return last_agreement();
+    known = {agree_where_to(), Verdict::kMove};
+    call.agree();
   } catch (const JobFailed&) {
-    may_have_missed_a_move_ = true;
+    if (ranks_ > 1) proposal_ = known;
     throw;
   }
+  position_less_count_ = known.position_less_count;
+  ++collective_moves_;
+}
+
+SharedPointer::Verdict::Kind SharedPointer::settle_move(const char* call) {
+  if (!has_count_) open_counts(call);
+  Verdict verdict;
+  with_count(call, [&](std::uint64_t) {
+    counts_.read(verdicts_offset(), std::as_writable_bytes(std::span(&verdict, 1)));
+    if (verdict.kind != Verdict::kNone) return;
+    verdict = *proposal_;
+    counts_.write(verdicts_offset(), std::as_bytes(std::span(&verdict, 1)));
+  });
+  proposal_.reset();
+  position_less_count_ = verdict.position_less_count;
+  if (verdict.kind == Verdict::kMove) ++collective_moves_;
+  return verdict.kind;
 }
 
 PointerMove SharedPointer::advance(const char* call, MPI_Offset etypes) {
   const std::lock_guard lock(mutex_);
-  check_is_usable();
+  prepare_for_use(call);
   if (!has_count_) open_counts(call);
   PointerMove move{.etypes = etypes, .version = collective_moves_};
   with_count(call, [&](std::uint64_t count) {
@@ -76,7 +97,7 @@ void SharedPointer::open_counts(const char* call) {
     });
   }
   // A client that trusts the size which it first saw would read no count.
-  if (may_be_cached()) counts_.resize((1 + ranks_) * sizeof(std::uint64_t));
+  if (may_be_cached()) counts_.resize(verdicts_offset() + sizeof(Verdict));
   has_count_ = true;
 }
 
@@ -100,16 +121,17 @@ void SharedPointer::fail_as_lost() const {
       counts_.path());
 }
 
-bool SharedPointer::still_counts(const PointerMove& move) {
+bool SharedPointer::still_counts(const char* call, const PointerMove& move) {
   const std::lock_guard lock(mutex_);
-  check_is_usable();
+  prepare_for_use(call);
   return move.version == collective_moves_;
 }
 
 bool SharedPointer::take_back(const char* call, const PointerMove& move) {
   const std::lock_guard lock(mutex_);
-  if (move.version != collective_moves_ || !has_count_) return false;
-  check_is_usable();
+  if (!has_count_) return false;
+  prepare_for_use(call);
+  if (move.version != collective_moves_) return false;
   bool is_last = false;
   with_count(call, [&](std::uint64_t count) {
     is_last = position_less_count_ + count == std::uint64_t(move.from) + move.etypes;
@@ -183,10 +205,12 @@ SharedPointer::OrderedMove SharedPointer::advance_in_rank_order(CollectiveFileCa
   const std::uint64_t total = call.agree({.sum = std::uint64_t(etypes)}).sum;
   const std::uint64_t before = call.sum_of_lower_ranks(etypes);
   const std::lock_guard lock(mutex_);
-  const std::uint64_t start =
-      position_less_count_ + agree_on_move([&] { return agree_on_count(call); });
-  position_less_count_ += total;
-  return {{MPI_Offset(start), MPI_Offset(total), ++collective_moves_}, MPI_Offset(start + before)};
+  std::uint64_t start = 0;
+  make_move(call, [&] {
+    start = position_less_count_ + agree_on_count(call);
+    return position_less_count_ + total;
+  });
+  return {{MPI_Offset(start), MPI_Offset(total), collective_moves_}, MPI_Offset(start + before)};
 }
 
 void SharedPointer::move(CollectiveFileCall& call,
@@ -198,8 +222,27 @@ void SharedPointer::move(CollectiveFileCall& call,
   if (call.is_first_rank()) {
     call.attempt([&] { position = destination(MPI_Offset(position_less_count_ + count)); });
   }
-  position_less_count_ = agree_on_move([&] { return call.agree({.most = position}).most; }) - count;
-  ++collective_moves_;
+  try {
+    make_move(call, [&] { return call.agree({.most = position}).most - count; });
+  } catch (const JobFailed&) {
+    if (!proposal_ || !settle_before_return(call.name())) throw;
+  }
+}
+
+// The program must learn from the call's result whether the pointer has moved, or its save could
+// overwrite what it meant to keep. So this verdict cannot wait until the pointer is used.
+bool SharedPointer::settle_before_return(const char* call) {
+  try {
+    bool has_moved = false;
+    poll_while_written(call, counts_.path(), [&] {
+      has_moved = settle_move(call) == Verdict::kMove;
+      return true;
+    });
+    return has_moved;
+  } catch (const std::exception&) {  // the program hears of the job's failure
+    is_forfeited_ = true;
+    return false;
+  }
 }
 
 void SharedPointer::remove_hidden_file() {

@@ -14,6 +14,10 @@
 // for an error.
 //
 // The survivors of a failed job can go on using the count, once each has had the job-fatal error.
+// They must not differ on whether a collective move was made. So a move takes two agreements: one
+// on where to, and one that all know that. A rank that the failure stops in the first proposes to
+// stay, since nobody can have moved. One that it stops in the second proposes to move, since others
+// may have. The first proposal to reach the hidden file holds for all.
 #pragma once
 
 #include "mpi/files/count_witness.h"
@@ -45,7 +49,7 @@ class SharedPointer {
 
   PointerMove advance(const char* call, MPI_Offset etypes);
   // False if a collective call has moved the pointer since.
-  bool still_counts(const PointerMove& move);
+  bool still_counts(const char* call, const PointerMove& move);
   // False if the pointer has moved since.
   bool take_back(const char* call, const PointerMove& move);
   // Without the other ranks, so it sees only what they have written to the same hidden file.
@@ -58,7 +62,8 @@ class SharedPointer {
   };
   OrderedMove advance_in_rank_order(CollectiveFileCall& call, MPI_Offset etypes);
   MPI_Offset position(CollectiveFileCall& call);
-  // The first rank says where to, given where it is.
+  // The first rank says where to, given where it is. It returns on all survivors of a failure
+  // or on none, except those that cannot use the hidden file.
   void move(CollectiveFileCall& call, FunctionRef<MPI_Offset(MPI_Offset)> destination);
 
   // Once no rank uses the pointer any more.
@@ -67,9 +72,19 @@ class SharedPointer {
   void remove_what_the_open_made();
 
  private:
+  // On a move that the job's failure has interrupted.
+  struct Verdict {
+    enum Kind : std::uint64_t { kNone, kStay, kMove };
+    std::uint64_t position_less_count = 0;
+    Kind kind = kNone;  // last, so that a write which is cut short gives none
+  };
+
   // These need the mutex.
-  void check_is_usable() const;
-  std::uint64_t agree_on_move(FunctionRef<std::uint64_t()> last_agreement);
+  void make_move(CollectiveFileCall& call, FunctionRef<std::uint64_t()> agree_where_to);
+  Verdict::Kind settle_move(const char* call);
+  bool settle_before_return(const char* call);
+  void prepare_for_use(const char* call);
+  std::uint64_t verdicts_offset() const { return (1 + ranks_) * sizeof(std::uint64_t); }
   void open_counts(const char* call);
   void open_what_the_open_made();
   void with_count(const char* call, FunctionRef<void(std::uint64_t)> work);
@@ -87,7 +102,7 @@ class SharedPointer {
   std::optional<int> outcome_at_open_;
   bool has_made_it_at_open_ = false;
   bool has_count_ = false;  // `counts_` is open, and is the one that the others use
-  DiskFile counts_;         // the count, and then what each rank has added to it
+  DiskFile counts_;         // the count, what each rank has added to it, and a Verdict
   std::string turn_path_;
   bool are_locks_shared_ = true;
   std::size_t rank_;
@@ -96,7 +111,8 @@ class SharedPointer {
   std::uint64_t last_count_written_ = 0;
   std::uint64_t position_less_count_;  // the pointer minus the count, modulo 2^64
   std::uint64_t collective_moves_ = 0;
-  bool may_have_missed_a_move_ = false;
+  std::optional<Verdict> proposal_;  // until the move is settled
+  bool is_forfeited_ = false;
 };
 
 }  // namespace sluice::mpi

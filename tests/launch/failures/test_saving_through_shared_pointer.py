@@ -5,7 +5,6 @@ import unittest
 
 from harness import PROGRAMS, LaunchTest
 from job_test import SANITIZED
-from open_bug import open_bug
 
 
 class SharedPointer(LaunchTest):
@@ -21,6 +20,6 @@ class SharedPointer(LaunchTest):
     def test_a_survivor_saves_through_the_shared_pointer(self):
         self.check_saves("save_after_failure.c")
 
-    @open_bug("ordered-write-still-blocks-the-save", "^'refused")
+    @unittest.skipIf(SANITIZED, "a sanitized library cannot be loaded by a program that is not")
     def test_a_survivor_saves_after_a_loss_within_an_ordered_write(self):
         self.check_saves("save_after_ordered_write.c")
