@@ -233,17 +233,36 @@ PointerMove OpenFile::advance_own_pointer(Access& access) {
 void OpenFile::take_back(const char* call, Advance advance) {
   if (advance.move.etypes == 0) return;
   try {
-    while (move_back(call, advance)) {
-      const std::lock_guard lock(place_mutex_);
-      const auto before = overtaken_failures_.extract({advance.is_shared, advance.move.from});
-      if (!before) return;
-      advance = before.mapped().advance;
+    bool is_owed = false;
+    try {
+      while (move_back(call, advance)) {
+        const std::lock_guard lock(place_mutex_);
+        const auto before = overtaken_failures_.extract({advance.is_shared, advance.move.from});
+        if (!before) return;
+        advance = before.mapped().advance;
+      }
+    } catch (const Error&) {
+      is_owed = true;
     }
     const std::lock_guard lock(place_mutex_);
     overtaken_failures_[{advance.is_shared, advance.move.from + advance.move.etypes}] = {
-        advance, std::this_thread::get_id()};
+        advance, std::this_thread::get_id(), is_owed};
   } catch (const std::exception&) {  // the program hears of the first failure
   }
+}
+
+bool OpenFile::take_back_what_is_owed(const char* call) {
+  const auto is_owed = [](const auto& entry) {
+    return entry.second.is_owed && entry.second.told == std::this_thread::get_id();
+  };
+  std::unique_lock lock(place_mutex_);
+  const auto found = std::ranges::find_if(overtaken_failures_, is_owed);
+  if (found == overtaken_failures_.end()) return true;
+  const Advance owed = overtaken_failures_.extract(found).mapped().advance;
+  lock.unlock();
+  take_back(call, owed);
+  lock.lock();
+  return std::ranges::none_of(overtaken_failures_, is_owed);
 }
 
 bool OpenFile::move_back(const char* call, const Advance& advance) {
@@ -281,7 +300,7 @@ OpenFile::Advance OpenFile::advance_shared_pointer(const char* call, const Acces
 
 void OpenFile::forget_overtaken_failures() {
   const std::lock_guard lock(place_mutex_);
-  overtaken_failures_.clear();
+  std::erase_if(overtaken_failures_, [](const auto& entry) { return !entry.second.is_owed; });
 }
 
 Guarded<Ref<ErrorHandler>>& default_file_error_handler() {

@@ -65,6 +65,9 @@ class OpenFile {
   // For each access that could be the program's own repair of such a failure, and for a program
   // that asks where its next one will go.
   void forget_overtaken_failures();
+  // Before each of this thread's accesses, and before it asks for the shared pointer or seeks.
+  // False if it is still owed.
+  bool take_back_what_is_owed(const char* call);
 
   DiskFile disk;
   AtomicMode atomic_mode;
@@ -94,6 +97,7 @@ class OpenFile {
   struct Failure {
     Advance advance;
     std::thread::id told;
+    bool is_owed = false;  // the shared pointer could not be put back, as on a full disk
   };
   std::map<std::pair<bool, MPI_Offset>, Failure> overtaken_failures_;
 };

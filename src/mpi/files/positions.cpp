@@ -112,6 +112,7 @@ SLUICE_MPI(File_get_position)(MPI_File handle, MPI_Offset* position) {
 SLUICE_MPI(File_seek_shared)(MPI_File handle, MPI_Offset offset, int whence) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
     file.collective_worker.wait_until_idle(name);
+    file.take_back_what_is_owed(name);
     CollectiveFileCall call(name, file.ranks());
     file.shared_pointer->move(call, [&](MPI_Offset position) {
       return moved_by(origin_of_seek(name, file, whence).value_or(position), offset);
@@ -121,6 +122,9 @@ SLUICE_MPI(File_seek_shared)(MPI_File handle, MPI_Offset offset, int whence) {
 
 SLUICE_MPI(File_get_position_shared)(MPI_File handle, MPI_Offset* position) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
+    if (!file.take_back_what_is_owed(name)) {
+      fail(MPI_ERR_IO, "the shared file pointer cannot yet be put back after a failed access");
+    }
     file.forget_overtaken_failures();
     required(position, "offset") = file.shared_pointer->advance(name, 0).from;
   });

@@ -132,12 +132,16 @@ bool SharedPointer::take_back(const char* call, const PointerMove& move) {
   if (!has_count_) return false;
   prepare_for_use(call);
   if (move.version != collective_moves_) return false;
-  bool is_last = false;
-  with_count(call, [&](std::uint64_t count) {
-    is_last = position_less_count_ + count == std::uint64_t(move.from) + move.etypes;
-    if (is_last) add_to_count(count, -move.etypes);
-  });
-  return is_last;
+  const std::uint64_t added_before = added_here_;
+  try {
+    with_count(call, [&](std::uint64_t count) {
+      const bool is_last = position_less_count_ + count == std::uint64_t(move.from) + move.etypes;
+      if (is_last) add_to_count(count, -move.etypes);
+    });
+  } catch (const Error&) {
+    if (added_here_ == added_before) throw;
+  }
+  return added_here_ != added_before;
 }
 
 // Even a lock that holds on one machine only makes an NFS client fetch the count and send it off.
@@ -165,7 +169,10 @@ void SharedPointer::add_to_count(std::uint64_t count, MPI_Offset etypes) {
   store(0, count + etypes);
   last_count_written_ = count + etypes;
   added_here_ += etypes;
-  if (etypes > 0) store(1 + rank_, added_here_);
+  try {
+    if (etypes > 0) store(1 + rank_, added_here_);
+  } catch (const Error&) {  // the pointer has moved, and a share that is too low does no harm
+  }
 }
 
 void SharedPointer::check(const char* call) {

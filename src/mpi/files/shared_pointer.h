@@ -50,7 +50,7 @@ class SharedPointer {
   PointerMove advance(const char* call, MPI_Offset etypes);
   // False if a collective call has moved the pointer since.
   bool still_counts(const char* call, const PointerMove& move);
-  // False if the pointer has moved since.
+  // False if the pointer has moved since. If it fails, it has taken nothing back.
   bool take_back(const char* call, const PointerMove& move);
   // Without the other ranks, so it sees only what they have written to the same hidden file.
   void check(const char* call);

@@ -213,6 +213,10 @@ ssize_t pwrite(int descriptor, const void* data, size_t bytes, off_t offset) {
       offset + (off_t)bytes > lseek(descriptor, 0, SEEK_END)) {
     return fail_with(ENOSPC);
   }
+  if (faults.first_failing_hidden_write > 0 && kind_of(descriptor) == kHidden) {
+    if (faults.first_failing_hidden_write == 1) return fail_with(ENOSPC);
+    --faults.first_failing_hidden_write;
+  }
   if (has_copy_of_hidden(descriptor)) {
     is_hidden_copy_changed = 1;
     return memcpy(hidden_copy + offset, data, bytes), bytes;

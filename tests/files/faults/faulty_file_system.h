@@ -38,6 +38,8 @@ typedef struct {
      writes the copy back at a sync. For one short file and one thread. */
   atomic_int caches_hidden_files;
   atomic_int has_no_room_for_hidden_files; /* they cannot grow */
+  /* Unless it is 0, this write to them fails and all later ones, as on a full disk that copies. */
+  atomic_int first_failing_hidden_write;
   /* Each of the program's files seems to be on an ext4 of its own, and all have one inode number.
    */
   atomic_int has_many_disks;

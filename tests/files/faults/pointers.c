@@ -577,6 +577,37 @@ static void a_failed_write_undoes_no_later_move(void) {
   SUCCEEDS(MPI_File_close(&file));
 }
 
+enum Sequel { RETRY, RETRY_WHILE_FULL, ASK, SHORTER_WRITE, ORDERED_WRITE, SEEK, SEQUELS };
+
+static void append_to_a_filling_disk(int first_failing_write, int is_full, enum Sequel sequel) {
+  MPI_Offset position;
+  faults.first_failing_hidden_write = first_failing_write;
+  faults.is_full = is_full;
+  const int has_failed = append("bb") != MPI_SUCCESS;
+  if (has_failed && sequel == RETRY_WHILE_FULL) CHECK(append("bb") != MPI_SUCCESS);
+  faults.first_failing_hidden_write = faults.is_full = 0;
+  if (!has_failed) return;
+  if (sequel == ASK) CHECK(MPI_File_get_position_shared(file, &position) == 0 && position == 1);
+  if (sequel == SEEK) SUCCEEDS(MPI_File_seek_shared(file, 0, MPI_SEEK_CUR));
+  if (sequel == SHORTER_WRITE) SUCCEEDS(append("b"));
+  SUCCEEDS(sequel == ORDERED_WRITE ? append_in_order("bb")
+                                   : append(sequel == SHORTER_WRITE ? "b" : "bb"));
+}
+
+static void a_disk_that_fills_at_any_write_of_the_count_leaves_no_hole(void) {
+  if (rank != 0) return;
+  for (int trial = 0; trial < 6 * 2 * SEQUELS; ++trial) {
+    SUCCEEDS(MPI_File_open(MPI_COMM_SELF, "data", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL,
+                           &file));
+    SUCCEEDS(append("a"));
+    append_to_a_filling_disk(1 + trial % 6, trial / 6 % 2, trial / 12);
+    SUCCEEDS(append("c"));
+    SUCCEEDS(MPI_File_close(&file));
+    CHECK(holds("data", "abbc"));
+    remove_file("data");
+  }
+}
+
 int main(int count, char** arguments) {
   const char* chosen = start_case(count, arguments);
   CASE(links_lead_to_one_shared_pointer);
@@ -611,5 +642,6 @@ int main(int count, char** arguments) {
   CASE(what_is_no_retry_goes_to_the_shared_pointer);
   CASE(no_room_for_the_count_moves_no_pointer);
   CASE(a_failed_write_undoes_no_later_move);
+  CASE(a_disk_that_fills_at_any_write_of_the_count_leaves_no_hole);
   return 2;
 }
