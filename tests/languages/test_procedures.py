@@ -33,6 +33,10 @@ subroutine aim(p)
 integer, pointer :: p(:)
 p => spare
 end
+subroutine aim_at_first(q)
+integer, pointer, asynchronous :: q
+q => spare(1)
+end
 integer function post(values, requests)
 {type}, asynchronous, target :: values({shape})
 integer requests({shape})
@@ -59,6 +63,7 @@ RECEIVE = "call MPI_Irecv({}, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(1), 
 RECEIVE_ONE = "call MPI_Irecv({}, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(k), i)\n".format
 EACH = "do k = 1, 2\n{}\nend do\n".format
 INTERNAL = "subroutine {}\n{}\nend subroutine\n".format
+SCALAR = f"block\ninteger, pointer, asynchronous :: {{}}\n{{}}{RECEIVE('q')}end block".format
 EXCHANGE = RECEIVE("values") + SEND
 
 
@@ -113,6 +118,34 @@ class Procedures(SourcesTest):
             "call middle\ncontains\n"
             + INTERNAL("inner(name)", "integer name(2)\n" + RECEIVE("name"))
             + INTERNAL("middle", "call inner(values)"),
+        )
+
+    def test_a_request_on_a_copy_is_refused_beside_a_name_that_hides_it(self):
+        hiding = "block\ninteger, pointer :: values(:)\nvalues => spare\n{}end block\n".format
+        self.assert_not_lost(
+            f"associate (values => values)\n{RECEIVE('values')}end associate",
+            f"associate (values => values(1:2))\n{RECEIVE('values(1)')}end associate",
+            hiding("") + RECEIVE("values"),
+            "p => values\n" + hiding(RECEIVE("p(1)")),
+            "p => values\nblock\ninteger, pointer :: p(:)\np => spare\nend block\n" + RECEIVE("p"),
+            "call inner\ncontains\n"
+            + INTERNAL(
+                "inner", f"associate (values => values)\n{RECEIVE('values(1)')}end associate"
+            ),
+        )
+
+    def test_a_request_on_a_copy_is_refused_if_its_pointer_surely_has_no_other_target(self):
+        self.assert_not_lost(
+            "p => spare\np => values\n" + RECEIVE("p"),
+            SCALAR("q", "nullify (q)\nq => values(1)\n"),
+            SCALAR("q => spare(1)", "q => values(1)\n"),
+        )
+
+    def test_a_copy_works_if_a_scalar_pointer_may_have_another_target(self):
+        self.assert_all_right(
+            SCALAR("q", "q => values(1)\ncall aim_at_first(q)\n"),
+            SCALAR("q => spare(1)", "if (post /= 0) q => values(1)\n"),
+            rest=SEND,
         )
 
     def test_a_copy_is_refused_in_the_second_call_of_a_statement(self):

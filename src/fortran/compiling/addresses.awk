@@ -40,7 +40,6 @@ function dummy_of(address, is_data,    path, name, component, place) {
   component = substr(path, RLENGTH + 1)
   name = array_of(substr(path, 1, RLENGTH))
   if (name in target_of) place = target_of[name]
-  if (name in hidden_at_depth && !place) return 0
   sub(/\.0$/, "", name)
   if (!place && name in dummy_place) place = dummy_place[name]
   if (!place && name ~ /^[a-z][a-z0-9_$]*$/ && !(name in holds_address) && address !~ /^&[^*@]*$/) place = name
@@ -63,24 +62,20 @@ $1 == "static" && match($0, / [a-z][a-z0-9_$]*\.[0-9]+ \(/) {
 
 function forget_target(name) {
   delete target_of[name]
-  may_point_elsewhere[name] = 1
+  if (!(name in jumps_before_other_target)) jumps_before_other_target[name] = jumps + 0
 }
 
-# Within its block, a name hides the dummy argument of the same spelling.
+# Even after this line's assignment, which a jump may have skipped.
+function may_point_elsewhere(name) { return name in jumps_before_other_target && jumps_before_other_target[name] < jumps }
+
+$1 ~ /^(if|else|goto|switch|return;?|#pragma)$/ { jumps++ }
 (declared = $1 == "static" && / = / ? before($0, " = ") ";" : $0) !~ / = / &&
     declared ~ /^ .*(struct array[0-9][^ ]*|[*&]|restrict|[*] volatile) [^ ]+;$/ {
   gsub(/.* |;/, "", declared)
   holds_address[declared] = 1
   delete target_of[declared]
-  delete may_point_elsewhere[declared]
-  if (declared in dummy_place && !(declared in hidden_at_depth)) hidden_at_depth[declared] = match($0, /[^ ]/)
-}
-$1 == "}" {
-  for (name in hidden_at_depth) {
-    if (index($0, "}") >= hidden_at_depth[name]) continue
-    delete hidden_at_depth[name]
-    delete target_of[name]
-  }
+  delete jumps_before_other_target[declared]
+  if (/ = .*&/) forget_target(declared)
 }
 # An asynchronous scalar pointer has a cast even where it is assigned.
 function assigned_name(    text) {
@@ -92,17 +87,21 @@ function assigned_name(    text) {
 }
 / = / && assigned_name() in holds_address {
   name = assigned_name()
-  if ($3 == "0B;") delete target_of[name]
-  else if (!(name in may_point_elsewhere) && (place = dummy_of(assigned_address(), name !~ /^D\./))) target_of[name] = place
+  if (/ = 0B;$/) delete target_of[name]
+  else if (!may_point_elsewhere(name) && (place = dummy_of(assigned_address(), name !~ /^D\./))) target_of[name] = place
   else forget_target(name)
+}
+function passes_address_of(name,    addresses, at) {
+  for (at = split_addresses(call_text, addresses); at > 0; at--) if (addresses[at] == "&" name) return 1
+  return 0
 }
 {
   for (nth = 1; select_call(nth); nth++) {
     if (without_underscores(callee) in rows) continue
     for (name in target_of) {
-      if (name !~ /\./ && (names_internal_procedure(callee) || call_text ~ "&" name "[,)]")) forget_target(name)
+      if (name !~ /\./ && (names_internal_procedure(callee) || passes_address_of(name))) forget_target(name)
     }
   }
 }
 
-/^}/ { split("", holds_address); split("", target_of); split("", may_point_elsewhere) }
+/^}/ { split("", holds_address); split("", target_of); split("", jumps_before_other_target) }

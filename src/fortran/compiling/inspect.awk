@@ -102,6 +102,24 @@ match($0, /\[([^][]|\[[^][]*\])*:[0-9]+:[0-9]+\] /) {
 # ASYNCHRONOUS and VOLATILE put this word before a type, where no rule below expects it.
 { gsub(/volatile /, "") }
 
+# A name in BLOCK or ASSOCIATE may hide another, and the listing's braces do not show how far. Most rules
+# see names without their numbers, so such a name gets another spelling. plain_name() undoes that.
+/^    +(static )?(struct |(integer|real|complex|logical|character)\(kind=)/ && !/\(\*/ &&
+    match($0, / [a-z][a-z0-9_$]*D\.[0-9]+(;$| = |\[)/) {
+  name = substr($0, RSTART + 1, RLENGTH - 1)
+  sub(/[; [].*/, "", name)
+  is_block_variable[substr(name, index(name, "D."))] = has_block_variable = 1
+}
+function with_blocks_respelled(text,    done, number) {
+  while (match(text, /D\.[0-9]+/)) {
+    number = substr(text, RSTART, RLENGTH)
+    done = done substr(text, 1, RSTART - 1) (number in is_block_variable ? "$block" : "") number
+    text = substr(text, RSTART + RLENGTH)
+  }
+  return done text
+}
+has_block_variable { $0 = with_blocks_respelled($0) }
+
 $1 ~ /^D\.[0-9]+$/ && $2 == "=" { value[$1] = substr($0, index($0, "=")) }
 $1 == "static" && $2 ~ /^integer/ && $3 ~ /^C\./ { constant["&" $3] = $5 }
 $1 ~ /\.dtypeD\.[0-9]+$/ && split($3, length_field, "=") == 2 {
@@ -307,3 +325,4 @@ $1 ~ /^D\.[0-9]+$/ && / \? [^ ]+ : 0B;$/ { let_stand_for(variable_of($(NF - 2)))
 /^}/ { split("", is_null); split("", is_void); split("", is_local_length); split("", is_polymorphic) }
 /^}/ { split("", is_in_a_class); split("", has_strides); split("", has_varying_size); split("", stands_for) }
 /^}/ { split("", is_of_inner_block); split("", doubtful_name); split("", is_dense); split("", is_a_copy) }
+/^}/ { has_block_variable = split("", is_block_variable) }

@@ -36,7 +36,7 @@ function names_internal_procedure(name) { return name ~ /^[a-z].*\.[0-9]+$/ }
 
 function plain_name(name) {
   sub(/^__.*_MOD_/, "", name)
-  sub(/\.[0-9]+$/, "", name)
+  sub(/(\.[0-9]+|\$block)$/, "", name)
   return without_underscores(name)
 }
 
