@@ -8,12 +8,11 @@ It got another sender's trace, with `MPI_SUCCESS`. That took a full pool, and no
 **Cause.** In the pool, the header's receive matches at once. In a backlog it takes a round trip, and until then it might take the trace itself.
 [An earlier fix](other-receive-erases-a-probes-answer.md) suspended the probe's answer meanwhile, so the second receive was posted open to all senders.
 
-**Fix.** A receive or matched probe for which an answer is suspended first waits until that is settled (`wait_until_uncontested`). The pending receive fits the held message, so it soon gets that or an earlier one.
+**Fix.** A receive for which an answer is suspended is posted only once that is settled. The pending receive fits the held message, so it soon gets that or an earlier one.
+At first the call waited for that, which was [a bug of its own](irecv-waits-for-a-paused-sender.md).
 
 **What we decided against.** Aiming the second receive at once, and opening it again if the first takes the message. Later receives could have passed it meanwhile, against MPI's order.
-Queueing it inside the endpoint would let `MPI_Irecv` return at once, but every later receive, probe and cancel would have to queue behind it.
 
 **Test.** `test_a_probes_answer_holds_while_another_receive_is_pending`, in `tests/e2e/test_kept_probes.py`, with five ways to receive.
 
-**Cost.** In just this case `MPI_Irecv`, `MPI_Start` and `MPI_Improbe` wait for a round trip to the sender's library, and so for as long as that is paused.
-The pending receive is matched by then, so it can no longer be cancelled, just as if its message had been in the pool.
+**Cost.** In just this case the receive takes one more round trip to the sender's library.

@@ -12,3 +12,14 @@ class KeptProbes(JobTest):
         for nodes in 1, 4:
             report = self.run_job("mpi/probe_beside_receives", ranks=4, nodes=nodes, pool=64 * KIB)
             self.assertGreater(report["messages_rejected"], 0)
+
+    def test_no_nonblocking_call_waits_for_the_paused_sender_of_a_probed_message(self):
+        for nodes in 1, 4:
+            report = self.run_job("mpi/probe_of_a_paused_sender", ranks=4, nodes=nodes,
+                                  pool=64 * KIB)
+            self.assertGreater(report["messages_rejected"], 0)
+
+    def test_a_probes_answer_outlasts_the_cancel_of_a_later_send(self):
+        for nodes in 1, 4:
+            report = self.run_job("mpi/probe_beside_a_cancel", ranks=4, nodes=nodes, pool=64 * KIB)
+            self.assertGreater(report["messages_rejected"], 0)

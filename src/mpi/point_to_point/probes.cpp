@@ -52,7 +52,6 @@ int claim(const char* function, WaitMode wait_mode, int source, int tag, MPI_Com
       *handle = MPI_MESSAGE_NO_PROC;
       return describe(*communicator, kFromNobody, status);
     }
-    wait_until_uncontested(call, pattern);
     // It is made first, because a message that has been claimed cannot be put back.
     const Ref<Message> message = Message::create(*communicator);
     call.endpoint().prepare_claim();

@@ -40,6 +40,11 @@ struct Pattern {
   }
   // Among one sender's messages, does this pattern fit all that the other fits?
   bool covers(const Pattern& other) const { return admits(other.context, other.tag); }
+  // Could one message fit both?
+  bool overlaps(const Pattern& other) const {
+    return (covers(other) || other.covers(*this)) &&
+           (source == kAnySource || other.source == kAnySource || source == other.source);
+  }
 
   auto operator<=>(const Pattern&) const = default;
 };

@@ -116,10 +116,6 @@ void Endpoint::prepare(const ReceiveRequest& receive) {
 
 void Endpoint::prepare_claim() { parts_->receiver.prepare_claim(); }
 
-bool Endpoint::is_contested(const Pattern& pattern) {
-  return parts_->receiver.is_contested(pattern);
-}
-
 void Endpoint::start(SendRequest& send) {
   parts_->bytes_sent += send.data.bytes;
   send.message.serial = ++parts_->sends_started;

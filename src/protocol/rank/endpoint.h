@@ -55,10 +55,6 @@ class Endpoint {
   void prepare(const SendRequest& send);
   void prepare(const ReceiveRequest& receive);
   void prepare_claim();
-  // A probe has reported a held message for this pattern, which a receive that was posted since
-  // may yet take. A receive or claim that is to get that message must wait until this is false,
-  // which needs no help from any program.
-  bool is_contested(const Pattern& pattern);
   void start(SendRequest& send);
   void start(ReceiveRequest& receive);
 

@@ -36,11 +36,6 @@ inline SendRequest send_of(const Communicator& comm, int destination, int tag, c
 
 inline constexpr Envelope kFromNobody{.source = MPI_PROC_NULL, .tag = MPI_ANY_TAG};
 
-inline void wait_until_uncontested(Call& call, const Pattern& pattern) {
-  if (pattern.source != kAnySource || !call.endpoint().is_contested(pattern)) return;
-  call.wait([&] { return !call.endpoint().is_contested(pattern); });
-}
-
 // If memory is short, this fails before anything has been sent or received. A call that starts two
 // requests prepares both first.
 inline void prepare(Call& call, const SendRequest& send) {
@@ -48,7 +43,6 @@ inline void prepare(Call& call, const SendRequest& send) {
 }
 
 inline void prepare(Call& call, const ReceiveRequest& receive) {
-  wait_until_uncontested(call, receive.pattern);
   if (receive.pattern.source != MPI_PROC_NULL) call.endpoint().prepare(receive);
 }
 

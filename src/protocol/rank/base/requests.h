@@ -156,7 +156,7 @@ struct ReceiveRequest {
 
   // The endpoint's own.
   PostedEntry entry;
-  ListHook<ReceiveRequest> pulling;  // a path's own, while that has the request
+  ListHook<ReceiveRequest> pulling;  // for a path that has the request, or while it is postponed
   std::uint32_t id = 0;
   std::uint64_t pulled_bytes = 0;
   std::uint64_t arrived_bytes = 0;

@@ -108,13 +108,17 @@ UnexpectedMessage* Matcher::find_unexpected(const Channel& from, std::uint32_t i
 void Matcher::unlink(UnexpectedMessage& message) {
   const Lane lane = lane_of(message.envelope.context);
   MatchQueues& queues = channels_.get(message.envelope.source, lane).in.queues;
+  if (!sightings_.empty()) [[unlikely]] {
+    // A cancel may remove a later message than the one that a probe has reported.
+    const Envelope& gone = message.envelope;
+    if (earliest_unexpected({gone.source, gone.context, gone.tag}) == &message) {
+      sightings_.forget(gone);
+    }
+  }
   if (queues.unexpected_.front() == &message) queues.stock_ = queues.unexpected_.size();
   if (queues.stock_ > 0) --queues.stock_;
   queues.unexpected_.erase(message);
   unexpected_[index(lane)].erase(message);
-  if (!sightings_.empty()) [[unlikely]] {
-    sightings_.forget(message.envelope);
-  }
 }
 
 void Matcher::prefetch(const UnexpectedMessage& message) const {

@@ -49,7 +49,7 @@ void Receiver::aim_at_probed_message(ReceiveRequest& receive) {
   receive.id = meant->id;
 }
 
-void Receiver::start(ReceiveRequest& receive) {
+[[gnu::always_inline]] inline void Receiver::post(ReceiveRequest& receive) {
   grants_.on_receive_started(receive.pattern);
   receive.entry.pattern = receive.pattern;
   if (!matcher_.sightings().empty()) [[unlikely]] {
@@ -69,6 +69,24 @@ void Receiver::start(ReceiveRequest& receive) {
   matcher_.post(receive.entry);
   if (!Matcher::is_aimed(receive)) matcher_.sightings().on_posted(pattern);
   search_.on_posted(pattern);
+}
+
+void Receiver::start(ReceiveRequest& receive) {
+  if (!matcher_.sightings().empty() || !postponed_.empty()) [[unlikely]] {
+    if (postponed_.must_wait(receive.pattern)) return postponed_.add(receive);
+  }
+  post(receive);
+}
+
+// The search for one may settle the next, with an offer that is at hand.
+bool Receiver::post_postponed() {
+  bool has_posted = false;
+  while (ReceiveRequest* ready = postponed_.take_ready()) {
+    for (; ready; ready = postponed_.take_ready()) post(*ready);
+    serve_held_channels();
+    has_posted = true;
+  }
+  return has_posted;
 }
 
 void Receiver::start(ReceiveRequest& receive, const ClaimedMessage& message) {
@@ -152,11 +170,13 @@ void Receiver::on_collective() {
 // sender can answer for it. So a cancel acts as a matched probe, whose answer is kept for the next
 // one. An aimed receive is as good as matched, since later ones may have passed it.
 void Receiver::cancel(ReceiveRequest& receive) {
-  if (!PostedQueue::is_linked(receive.entry) || Matcher::is_aimed(receive)) return;
-  matcher_.unpost(receive.entry);
-  matcher_.sightings().on_unposted(receive.pattern);
-  if (const std::optional<Offer> offer = search_.claim(receive.entry.pattern, WaitMode::kTest)) {
-    return delivery_.from_sender(receive, offer->envelope, offer->id, offer->address);
+  if (!postponed_.remove(receive)) {
+    if (!PostedQueue::is_linked(receive.entry) || Matcher::is_aimed(receive)) return;
+    matcher_.unpost(receive.entry);
+    matcher_.sightings().on_unposted(receive.pattern);
+    if (const std::optional<Offer> offer = search_.claim(receive.entry.pattern, WaitMode::kTest)) {
+      return delivery_.from_sender(receive, offer->envelope, offer->id, offer->address);
+    }
   }
   receive.matched = {};
   receive.cancelled = true;
@@ -164,6 +184,7 @@ void Receiver::cancel(ReceiveRequest& receive) {
 }
 
 std::optional<Envelope> Receiver::probe(const Pattern& pattern, WaitMode wait_mode) {
+  if (postponed_.overlap(pattern)) return std::nullopt;
   if (const std::optional<Sighting> seen = matcher_.sightings().find(pattern)) {
     if (pattern != seen->probed) search_.stop_probing(pattern);
     grants_.on_probe_succeeded(pattern);
@@ -184,6 +205,7 @@ std::optional<Envelope> Receiver::probe(const Pattern& pattern, WaitMode wait_mo
 }
 
 std::optional<ClaimedMessage> Receiver::claim(const Pattern& asked, WaitMode wait_mode) {
+  if (postponed_.must_wait(asked)) return std::nullopt;
   const std::optional<Sighting> meant = matcher_.sightings().find(asked);
   Pattern pattern = asked;
   if (meant) {

@@ -3,6 +3,7 @@
 
 #include "protocol/common/endpoint_status.h"
 #include "protocol/rank/channel/receiving/claims.h"
+#include "protocol/rank/channel/receiving/postponed_receives.h"
 #include "protocol/rank/channel/receiving/search.h"
 
 namespace sluice {
@@ -18,6 +19,7 @@ namespace sluice {
 //   Search      finds messages for posted receives in the backlogs of held senders
 //   Claims      knows which messages matched probes have left with their senders
 //   Sightings   knows which held messages probes have reported
+//   PostponedReceives  keeps those that cannot yet tell whether they get such a message
 //   PoolDemand  estimates for the report how large the pool should have been
 //
 // Only the Endpoint calls it, so the Endpoint's rules for threads and buffers apply to all of
@@ -49,19 +51,21 @@ class Receiver {
   void on_recovered() { episode_.on_recovered(); }
   void on_collective();
   // No more receives will be started.
-  bool is_contested(const Pattern& pattern) { return matcher_.sightings().is_contested(pattern); }
   void on_finalizing() { is_finalizing_ = true; }
 
   // Decides what to grant and query, now that receives have freed slots and replies have come.
-  // Returns true if that answered a probe.
+  // Returns true if that answered a probe, or posted a postponed receive.
   bool plan() {
     delivery_.advance();
-    const bool answered_probe = (!episode_.held().empty() || closed_) && serve_held_channels();
-    if (is_finalizing_) answer_last_flushes();
-    return answered_probe;
+    bool has_news = (!episode_.held().empty() || closed_) && serve_held_channels();
+    if (!postponed_.empty()) [[unlikely]] {
+      has_news |= post_postponed();
+    }
+    if (is_finalizing_ && postponed_.empty()) answer_last_flushes();
+    return has_news;
   }
   bool has_nothing_to_plan() const {
-    return episode_.held_count() == 0 && !closed_ && !is_finalizing_ &&
+    return episode_.held_count() == 0 && !closed_ && !is_finalizing_ && postponed_.empty() &&
            delivery_.deadline() == kNever;
   }
   Time deadline() const;
@@ -75,6 +79,8 @@ class Receiver {
   std::uint64_t take_recent_pool_peak() { return matcher_.take_recent_peak_bytes(); }
 
  private:
+  void post(ReceiveRequest& receive);
+  bool post_postponed();
   void aim_at_probed_message(ReceiveRequest& receive);
   bool take_despite_cancel(Channel& channel, std::uint32_t id);
   void on_message(Channel& channel, const PacketHeader& header, ConstBytes payload);
@@ -103,6 +109,7 @@ class Receiver {
   Grants grants_;
   Search search_;
   Claims claims_;
+  PostponedReceives postponed_{matcher_.sightings()};
   bool closed_ = false;
   bool is_finalizing_ = false;
   std::vector<Channel*> with_last_flush_;

@@ -60,7 +60,7 @@ class Sightings {
   void supersede(const Pattern& probed) {
     std::erase_if(sightings_, [&](const Sighting& each) { return each.answers(probed); });
   }
-  // A message has been matched, or has left the pool.
+  // A sender's earliest message with its tag has been matched, or has left the pool.
   void forget(const Envelope& gone) {
     const Pattern same{gone.source, gone.context, gone.tag};
     std::erase_if(sightings_, [&](const Sighting& each) { return same.fits(each.envelope); });
