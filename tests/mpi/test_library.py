@@ -331,6 +331,14 @@ class CollectivesWithoutMemory(unittest.TestCase):
     def test_an_open_leaves_no_rank_waiting(self):
         self.fail_each_allocation_of("open")
 
+    def test_a_new_window_leaves_no_rank_waiting(self):
+        self.fail_each_allocation_of("window")
+
+    def test_the_first_file_call_returns_an_error(self):
+        for case in ("first-delete", "first-sync"):
+            with self.subTest(case):
+                self.run_case(case, cwd=scratch_folder(self.addCleanup))
+
     def test_new_hints_leave_no_rank_waiting(self):
         self.fail_each_allocation_of("set_info")
 

@@ -1,6 +1,7 @@
 #include "mpi/collectives/joint_call.h"
 
 #include "mpi/collectives/collective_call.h"
+#include "mpi/objects/process.h"
 #include "mpi/text.h"
 
 namespace sluice::mpi {
@@ -71,6 +72,16 @@ void JointCall::attempt(FunctionRef<void()> work) {
     error_ = error;
   } catch (const std::bad_alloc&) {
     error_ = kNoMemory;
+  }
+}
+
+void JointCall::run_or_fail_job(FunctionRef<void()> work) const {
+  try {
+    work();
+  } catch (const std::bad_alloc&) {
+    const Call call(name_);
+    runtime().fail("ran out of memory in the middle of a collective call on a file or a window");
+    fail_job();
   }
 }
 

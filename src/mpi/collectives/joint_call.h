@@ -33,6 +33,9 @@ class JointCall {
   // Notes the work's error, unless that is the job's failure. After one, it does no more work.
   void attempt(FunctionRef<void()> work);
   const std::optional<Error>& own_error() const { return error_; }
+  // For work without which this rank cannot reach the next agreement. If it finds no memory, the
+  // job fails, since the others would take this rank's next call for the rest of this one.
+  void run_or_fail_job(FunctionRef<void()> work) const;
 
   // The rest are collective. These two fail if any rank has noted an error.
   Tally agree(Tally own = {});

@@ -42,6 +42,9 @@ void initialize(int thread_level) {
   Communicator::create_world(runtime().rank(), order.empty()
                                                    ? Group::create(0, 1, runtime().shape().ranks)
                                                    : Group::of(order));
+  // A file call needs these two before it can report a full heap, and their first use allocates.
+  default_file_error_handler();
+  OpenFile::find(MPI_FILE_NULL);
   keep_spare_memory();
   gpu::watch_for_driver();
   explain_faults_in_buffers(runtime().world_rank());

@@ -66,35 +66,43 @@ void open_to_origins(JointCall& joint, MemoryWindow& window) {
   }
 }
 
+void take_part_in_creation(const char* name, Communicator& parent, MPI_Info info, const Wish& wish,
+                           MPI_Win* result) {
+  Ref<Communicator> ranks;
+  record_constructor(name, parent,
+                     [&] { ranks = derive_communicator(name, parent, parent.group()); });
+
+  JointCall joint(name, *ranks, "window");
+  joint.attempt([&] {
+    required(result, "window") = MPI_WIN_NULL;
+    check(wish, ranks->group());
+  });
+  std::vector<Part> parts = gather_parts(joint, wish.bytes, wish.unit);
+  Ref<MemoryWindow> window;
+  std::size_t alignment = 1;
+  joint.attempt([&] {
+    if (wish.allocates()) alignment = Info::least_alignment(info);
+    window = MemoryWindow::create(*ranks, wish.flavor, std::move(parts));
+    window->hints.update(info);
+  });
+  joint.agree_that_all_gave(wish.flavor, "kinds of window");
+  provide_memory(joint, *window, wish, alignment);
+  open_to_origins(joint, *window);
+
+  ranks->error_handler.set(ErrorHandler::from(MPI_ERRORS_ARE_FATAL));
+  if (wish.allocates()) *static_cast<void**>(wish.address) = window->own_part().base;
+  *result = ranks->window = window->give_to_program();
+}
+
 int create_window(const char* function, MPI_Comm comm, MPI_Info info, const Wish& wish,
                   MPI_Win* result) {
   return enter(function, comm, [&](const char* name) {
     const Ref<Communicator> parent = Communicator::of_collective(name, comm);
     parent->check_intra();
-    Ref<Communicator> ranks;
-    record_constructor(name, *parent,
-                       [&] { ranks = derive_communicator(name, *parent, parent->group()); });
-
-    JointCall joint(name, *ranks, "window");
-    joint.attempt([&] {
-      required(result, "window") = MPI_WIN_NULL;
-      check(wish, ranks->group());
-    });
-    std::vector<Part> parts = gather_parts(joint, wish.bytes, wish.unit);
-    Ref<MemoryWindow> window;
-    std::size_t alignment = 1;
-    joint.attempt([&] {
-      if (wish.allocates()) alignment = Info::least_alignment(info);
-      window = MemoryWindow::create(*ranks, wish.flavor, std::move(parts));
-      window->hints.update(info);
-    });
-    joint.agree_that_all_gave(wish.flavor, "kinds of window");
-    provide_memory(joint, *window, wish, alignment);
-    open_to_origins(joint, *window);
-
-    ranks->error_handler.set(ErrorHandler::from(MPI_ERRORS_ARE_FATAL));
-    if (wish.allocates()) *static_cast<void**>(wish.address) = window->own_part().base;
-    *result = ranks->window = window->give_to_program();
+    const auto take_part = [&] { take_part_in_creation(name, *parent, info, wish, result); };
+    if (parent->size() == 1) return take_part();
+    // There is no agreement before the window has its communicator, nor after it has its handle.
+    JointCall(name, *parent, "window").run_or_fail_job(take_part);
   });
 }
 

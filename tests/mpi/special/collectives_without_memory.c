@@ -317,6 +317,8 @@ static MPI_File open_out(const char* name) {
    the same result on all ranks and leaves them in step. */
 static void changes_file(const char* call, int short_rank, int allowed) {
   MPI_File file = open_out("out"), other = MPI_FILE_NULL;
+  MPI_Win window = MPI_WIN_NULL;
+  void* base;
   MPI_Info hints;
   MPI_Info_create(&hints);
   MPI_Info_set(hints, "cb_nodes", "2");
@@ -326,6 +328,7 @@ static void changes_file(const char* call, int short_rank, int allowed) {
   if (strcmp(call, "open") == 0) code = MPI_File_open(WORLD, "out", MPI_MODE_RDWR, hints, &other);
   if (strcmp(call, "set_info") == 0) code = MPI_File_set_info(file, hints);
   if (strcmp(call, "set_atomicity") == 0) code = MPI_File_set_atomicity(file, 1);
+  if (strcmp(call, "window") == 0) code = MPI_Win_allocate(8, 1, hints, WORLD, &base, &window);
   if (mallocs_before_failure >= 0) puts("needs no more");
   mallocs_before_failure = -1;
   MPI_Info_free(&hints);
@@ -339,8 +342,17 @@ static void changes_file(const char* call, int short_rank, int allowed) {
   CHECK(code == MPI_SUCCESS || class_of(code) == MPI_ERR_NO_MEM);
   CHECK_CLASS(code_of_short_rank, code);
   CHECK(MPI_File_set_atomicity(file, 1) == MPI_SUCCESS);
+  CHECK(window == MPI_WIN_NULL || MPI_Win_free(&window) == MPI_SUCCESS);
   CHECK(other == MPI_FILE_NULL || MPI_File_close(&other) == MPI_SUCCESS);
   CHECK(MPI_File_close(&file) == MPI_SUCCESS);
+}
+
+static void first_file_call(int is_delete) {
+  MPI_File file = MPI_FILE_NULL;
+  mallocs_before_none_is_left = 0;
+  const int code = is_delete ? MPI_File_delete("out", MPI_INFO_NULL) : MPI_File_sync(file);
+  mallocs_before_none_is_left = -1;
+  CHECK(code != MPI_SUCCESS);
 }
 
 /* Rank 0 fails, and the short rank has no memory for the text that says so. */
@@ -383,6 +395,7 @@ int main(int argc, char** argv) {
   start_test(MPI_THREAD_SINGLE);
   CHECK(argc >= 2 && size == 4);
   if (argc == 4) changes_file(argv[1], atoi(argv[2]), atoi(argv[3]));
+  if (strncmp(argv[1], "first-", 6) == 0) first_file_call(strcmp(argv[1], "first-delete") == 0);
   if (strcmp(argv[1], "hears") == 0) hears_of_failure();
   if (strcmp(argv[1], "long") == 0) long_ones();
   if (strncmp(argv[1], "repeated", 8) == 0) repeated(argv[1][8] != '\0');
