@@ -9,7 +9,7 @@
 **Fixed** on the unknown kinds, if they have attributes and keep their inode numbers. An attribute names one opening's notes, and counts only under the inode number that its writer saw, so a copy by `cp -a` neither inherits nor mends them.
 That costs one `flistxattr` in each open there, and an attribute for as long as the file is in atomic mode.
 
-**Still open** without attributes. And on overlays and the unknown kinds, writing a new file under the old name erases the note.
+**Still open** without attributes. And on overlays and the unknown kinds, writing a new file under the old name erases the note. So does writing [a copy that FUSE has given the same inode number](copy-mends-its-torn-original-on-fuse.md), once the original has been renamed.
 
 **The attempts that failed.** Without attributes, only a file's data, owner, times and mode go with it. The data and the owner are the user's, and every write resets the times.
 So we built a mark from the mode: atomic mode set the sticky bit until the close, and a read was refused if the file had that bit and no notes in sight. The moved torn file was then refused.

@@ -228,6 +228,49 @@ static void on_fuse_a_note_follows_its_file_but_not_a_copy(void) {
   SUCCEEDS(MPI_File_close(&file));
 }
 
+/* On FUSE, the file itself must also get back the attribute that the close has removed. */
+static int leave_torn_write_with_its_attribute(void) {
+  if (setxattr(".", "user.trial", "", 0, 0) != 0) return 0;
+  faults.kind = FUSE;
+  open_atomic("data");
+  faults.before_write = keep_attributes_too;
+  if (rank == 0) SUCCEEDS(write_at(2, "bbbbbb"));
+  faults.before_write = NULL;
+  SUCCEEDS(MPI_File_close(&file));
+  if (rank == 0)
+    CHECK(system("cp -a kept/. . && cp --attributes-only --preserve=xattr backup data") == 0);
+  MPI_Barrier(WORLD);
+  return 1;
+}
+
+static void on_fuse_a_copy_with_the_same_inode_number_mends_nothing(void) {
+  struct stat original = {0}, copy = {0};
+  if (!leave_torn_write_with_its_attribute()) return;
+  CHECK(stat("data", &original) == 0 && stat("backup", &copy) == 0);
+  faults.inode_shift = (int)(original.st_ino - copy.st_ino);
+  open_file("backup");
+  SUCCEEDS(write_at(2, "cccccc"));
+  SUCCEEDS(MPI_File_close(&file));
+  faults.inode_shift = 0;
+  open_file("data");
+  CHECK(is_torn(2, 6));
+  SUCCEEDS(MPI_File_close(&file));
+}
+
+static void on_fuse_the_attributes_of_killed_jobs_give_way(void) {
+  char name[64];
+  if (rank == 0) make_file("data", "................"), make_file("blank", "");
+  for (int job = 0; rank == 0 && job < 1000; ++job) {
+    snprintf(name, sizeof name, "user.sluice.atomic-notes.1-.%016x", job);
+    if (setxattr("data", name, "blank", 5, 0) != 0) break;
+  }
+  if (!leave_torn_write_with_its_attribute()) return;
+  if (rank == 0) CHECK(rename("data", "old") == 0);
+  open_file("old");
+  CHECK(is_torn(2, 6));
+  SUCCEEDS(MPI_File_close(&file));
+}
+
 /* The new file is given the old one's inode number. */
 static void a_file_does_not_inherit_a_note_with_its_inode(void) {
   struct stat old = {0}, young = {0};
@@ -376,6 +419,8 @@ int main(int count, char** arguments) {
   CASE(a_file_that_an_overlay_has_copied_up_is_still_torn);
   CASE(a_renamed_file_does_not_inherit_its_successors_note);
   CASE(on_fuse_a_note_follows_its_file_but_not_a_copy);
+  CASE(on_fuse_a_copy_with_the_same_inode_number_mends_nothing);
+  CASE(on_fuse_the_attributes_of_killed_jobs_give_way);
   CASE(a_file_does_not_inherit_a_note_with_its_inode);
   CASE(on_zfs_a_note_is_about_the_file_and_not_its_name);
   CASE(a_write_to_a_copy_does_not_mend_its_original);

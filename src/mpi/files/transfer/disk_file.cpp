@@ -394,28 +394,28 @@ int DiskFile::add_label(const std::string& name) {
   return uninterrupted(add) == 0 ? 0 : errno;
 }
 
-std::vector<std::string> DiskFile::texts_of_labels(std::string_view prefix) {
-  std::vector<std::string> texts;
-  if (flistxattr(descriptor(), nullptr, 0) <= 0) return texts;
+std::vector<DiskFile::Label> DiskFile::labels(std::string_view prefix) {
+  std::vector<Label> found;
+  if (flistxattr(descriptor(), nullptr, 0) <= 0) return found;
   const auto names = std::make_unique_for_overwrite<char[]>(XATTR_LIST_MAX);
   const ssize_t listed = flistxattr(descriptor(), names.get(), XATTR_LIST_MAX);
   for (ssize_t at = 0; at < listed;) {
     const std::string_view name(&names[at]);
     if (char text[PATH_MAX]; name.starts_with(prefix)) {
       const ssize_t length = fgetxattr(descriptor(), &names[at], text, sizeof text);
-      if (length > 0) texts.emplace_back(text, length);
+      if (length > 0) found.push_back({std::string(name), std::string(text, length)});
     }
     at += std::ssize(name) + 1;
   }
-  return texts;
+  return found;
 }
 
-void DiskFile::set_label(const std::string& name, const std::string& text) const {
-  setxattr(path_.c_str(), name.c_str(), text.data(), text.size(), 0);
+bool DiskFile::set_label(const std::string& name, const std::string& text) const {
+  return setxattr(path_.c_str(), name.c_str(), text.data(), text.size(), 0) == 0;
 }
 
-void DiskFile::remove_label(const std::string& name) const {
-  removexattr(path_.c_str(), name.c_str());
+bool DiskFile::remove_label(const std::string& name) const {
+  return removexattr(path_.c_str(), name.c_str()) == 0;
 }
 
 int DiskFile::control_lock(int command, struct flock& request) {

@@ -107,10 +107,14 @@ class DiskFile {
   // Returns its errno or 0. EEXIST means that the label was there.
   int add_label(const std::string& name);
   // Of those whose names begin so, as far as they can be read.
-  std::vector<std::string> texts_of_labels(std::string_view prefix);
+  struct Label {
+    std::string name;
+    std::string text;
+  };
+  std::vector<Label> labels(std::string_view prefix);
   // These go by the path, and so work after close().
-  void set_label(const std::string& name, const std::string& text) const;
-  void remove_label(const std::string& name) const;
+  bool set_label(const std::string& name, const std::string& text) const;
+  bool remove_label(const std::string& name) const;
 
   // For range_lock.h. This is fcntl(2), and returns its errno or 0.
   int control_lock(int command, struct flock& request);

@@ -1,7 +1,11 @@
 #include "mpi/files/transfer/note_folders.h"
 
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
 
 namespace sluice::mpi {
 namespace {
@@ -9,6 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kLabelPrefix = "user.sluice.atomic.";
+constexpr std::string_view kNotesLabelPrefix = "user.sluice.atomic-notes.";
 
 // Whoever may make files beside the folder may make them in it. And the close of another opening
 // removes it whenever it is empty.
@@ -46,7 +51,13 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
 }
 
 std::string prefix_of_labels_for_notes(const DiskFile& disk) {
-  return fmt::format("user.sluice.atomic-notes.{}-", disk.shown_inode());
+  return fmt::format("{}{}-", kNotesLabelPrefix, disk.shown_inode());
+}
+
+bool is_blank(const std::string& notes) {
+  std::ifstream bytes(notes);
+  while (bytes.get() == 0) continue;
+  return bytes.eof();
 }
 
 }  // namespace
@@ -59,16 +70,43 @@ NoteFolders::NoteFolders(DiskFile& disk, const fs::path& own_notes)
                                               kPurpose)),
       label_of_own_notes_(prefix_of_labels_for_notes(disk) + own_notes.filename().string()) {
   if (!disk.is_usable() || disk.local_identity().inode != 0) return;
-  for (const fs::path notes : disk.texts_of_labels(prefix_of_labels_for_notes(disk))) {
-    if (notes.parent_path() != own_ && notes.parent_path().native().ends_with(kPurpose)) {
-      notes_under_earlier_names_.push_back(notes);
+  for (const DiskFile::Label& label : disk.labels(prefix_of_labels_for_notes(disk))) {
+    const fs::path folder = fs::path(label.text).parent_path();
+    if (folder != own_ && folder.native().ends_with(kPurpose)) {
+      notes_under_earlier_names_.push_back(label);
     }
+  }
+}
+
+bool NoteFolders::may_mend(const fs::path& notes) const {
+  return std::ranges::none_of(notes_under_earlier_names_, [&](const DiskFile::Label& label) {
+    if (label.text != notes) return false;
+    const fs::path folder = notes.parent_path();  // .NAME.atomic
+    const fs::path original = folder.parent_path() / folder.stem().string().erase(0, 1);
+    return getxattr(original.c_str(), label.name.c_str(), nullptr, 0) >= 0 &&
+           disk_.is_at(original) != true;
+  });
+}
+
+// Each opening that is killed leaves its label, and a file has room for only a few dozen. Those
+// that lead to no note give way, the oldest first, since it is the least likely to be in use.
+void NoteFolders::label_with_own_notes(const std::string& path) const {
+  while (!disk_.set_label(label_of_own_notes_, path) && disk_.is_usable()) {
+    std::vector<std::pair<fs::file_time_type, std::string>> needless;
+    for (const DiskFile::Label& label : disk_.labels(kNotesLabelPrefix)) {
+      std::error_code error;
+      const fs::file_time_type changed = fs::last_write_time(label.text, error);
+      if (error == std::errc::no_such_file_or_directory || is_blank(label.text)) {
+        needless.emplace_back(changed, label.name);
+      }
+    }
+    if (needless.empty() || !disk_.remove_label(std::ranges::min(needless).second)) return;
   }
 }
 
 void NoteFolders::create(DiskFile& notes) const {
   create_with_its_folder(notes);
-  if (disk_.local_identity().inode == 0) disk_.set_label(label_of_own_notes_, notes.path());
+  if (disk_.local_identity().inode == 0) label_with_own_notes(notes.path());
   put_up_signposts();
 }
 
@@ -103,14 +141,14 @@ void NoteFolders::remove_own_if_empty() const {
 
 std::vector<fs::path> NoteFolders::list_files() const {
   std::vector<fs::path> files = entries_of(own_);
-  std::ranges::copy(notes_under_earlier_names_, std::back_inserter(files));
+  for (const DiskFile::Label& label : notes_under_earlier_names_) files.emplace_back(label.text);
   if (disk_.local_identity().inode == 0) return files;
   const auto add = [&](const fs::path& folder) {
     if (folder == own_ || !folder.native().ends_with(kPurpose)) return;
     std::ranges::move(entries_of(folder), std::back_inserter(files));
   };
   for (const fs::path& name : entries_of(names_)) add(own_.parent_path() / name.filename());
-  for (const std::string& folder : disk_.texts_of_labels(kLabelPrefix)) add(folder);
+  for (const DiskFile::Label& label : disk_.labels(kLabelPrefix)) add(label.text);
   return files;
 }
 

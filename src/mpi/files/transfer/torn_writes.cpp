@@ -181,7 +181,7 @@ void TornWrites::on_resized(const char* call, std::uint64_t size) {
 
 void TornWrites::cut_out(const char* call, Test is_wanted, std::span<const FileRange> ranges) {
   find(call, is_wanted, [&](DiskFile& found, const WriteNote&) {
-    if (access(found.path().c_str(), W_OK) != 0) return;
+    if (access(found.path().c_str(), W_OK) != 0 || !folders_.may_mend(found.path())) return;
     const FileIdentity& identity = identity_for(found.path());
     DiskFile file(disk_, found.path());
     file.open();
