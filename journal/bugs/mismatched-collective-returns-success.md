@@ -7,12 +7,19 @@ still returns `MPI_SUCCESS`. The job computes with wrong data, and may save it, 
 
 **Cause.** No message of the call shows the mistake, and the ledger of collectives is added up only in `MPI_Finalize`.
 
-**Still open.** The two entries above describe the attempts:
+**Fixed in part.** After a broadcast or scatter, the next `MPI_Barrier` on that intracommunicator is an allreduce of the communicator's own ledger, and fails on all ranks if that shows a disagreement.
+So a program that passes a barrier before it renames a checkpoint, as the manual says, never commits the wrong data, and learns of it then and not at its end. Whether a barrier does this follows from the calls alone, so all ranks agree on it.
+The sums and the rule are those of `MPI_Finalize`. While a nonblocking collective is unfinished, the next barrier checks again.
+
+**Still open.** The call itself succeeds, and so does a save before any such barrier. The two entries above describe the attempts:
 
 - A root that waits to hear of other roots hung a program that `bed7af62` runs rightly, so we undid that. Without waiting, its followers cannot tell another root's followers from slow ranks.
 - A stamp of 30 bits did not compile with GCC 12, and no fixed size rules out equal ones.
 
-Sending the lengths themselves ahead of the data has not been tried. It would cure equal stamps, but not two roots.
+Two ideas were not built. Sending the lengths themselves ahead of the data would cure equal stamps, but not two roots. For those, a root could ask rank 0's library, and not its program, for the sole right to a call's number.
+That would hang no program. But it needs a new service in the protocol, with bounded state for calls and communicators that rank 0 has not yet reached, and every other root would wait for a round trip, or for as long as rank 0 is paused.
 
-**Test.** Expected to fail: the four whose names end in `return_success`, in `tests/mpi/test_mistaken_calls.py`, and
+**Cost.** Such a barrier carries 24 bytes, as does every barrier of a communicator that has had a persistent broadcast or scatter.
+
+**Test.** `test_the_barrier_after_two_roots_fails_on_all_ranks`. Expected to fail: the four whose names end in `return_success`, in `tests/mpi/test_mistaken_calls.py`, and
 `mpi.hard_cases.OutOfStep.blocks_of_other_lengths_with_the_same_stamp_fail_the_call_itself`.

@@ -71,6 +71,14 @@ class MistakenCalls(JobTest):
         self.check_two_roots("scatter_across", ranks=6, told=BY_THE_CALL)
         self.check_two_roots("bcast_across", ranks=6, told=BY_THE_CALL)
 
+    def test_the_barrier_after_two_roots_fails_on_all_ranks(self):
+        for call in "bcast", "ibcast", "bcast_init", "scatter", "scatterv":
+            for nodes in 1, 2:
+                output = self.output_of("two_roots", f"{call} 1 0 2", 4, nodes)
+                self.assertEqual(output.count("the barrier failed"), 4, (call, nodes, output))
+                output = self.output_of("two_roots", f"{call} 1 2 2", 4, nodes)
+                self.assertEqual(output, "no error\n" * 4, (call, nodes))
+
     def test_the_line_for_two_roots_names_the_cause(self):
         self.assertIn("job-fatal error: the ranks disagreed about the root",
                       self.output_of("two_roots", "bcast 1 0 2", 4))

@@ -47,6 +47,11 @@ void report(collective::Mismatch mismatch) {
   }
 }
 
+void book(Communicator& communicator, const CallBalance& entry) {
+  call_ledger.merge(entry);
+  communicator.collectives.ledger.merge(entry);
+}
+
 // A collective that has begun and then finds no memory, not even in the pool's reserve, can be
 // neither finished nor repeated, and other ranks wait for it. So the job fails.
 constexpr std::string_view kOutOfMemory = "ran out of memory in the middle of a collective";
@@ -123,7 +128,7 @@ class PendingCollective final : public RequestTask {
     if (!operation_->is_ready()) return;
     modes_.advance(*operation_);
     if (!operation_->done()) return;
-    if (operation_->is_sound()) call_ledger.merge(entry_);
+    if (operation_->is_sound()) book(*communicator_, entry_);
     pass_turn_on();
   }
 
@@ -225,7 +230,7 @@ class PersistentCollective final : public RequestTask {
 
   void end_run() {
     mismatch_ = operation_->mismatch();
-    if (operation_->is_sound()) call_ledger.merge(entry_);
+    if (operation_->is_sound()) book(*communicator_, entry_);
     stage_ = Stage::kIdle;
   }
 
@@ -278,8 +283,8 @@ void run_to_end(const char* name, Communicator& communicator, Collective& what) 
   }
   history.on_accepted();
   report(operation.mismatch());
-  call_ledger.merge(
-      ledger_entry(communicator, operation.number(), what.common_arguments(communicator)));
+  book(communicator,
+       ledger_entry(communicator, operation.number(), what.common_arguments(communicator)));
 }
 
 MPI_Request run_as_request(const char* name, Communicator& communicator,

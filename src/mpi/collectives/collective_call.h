@@ -32,6 +32,9 @@ namespace sluice::mpi {
 
 class Collective {
  public:
+  // Whether ranks that name different roots could all succeed.
+  static constexpr bool kSpreadsFromRoot = false;
+
   virtual ~Collective() = default;
   // A persistent collective calls this once for each time that it is started.
   virtual collective::Step algorithm(collective::Operation& op) = 0;
@@ -83,6 +86,7 @@ template <class Kind, class... Arguments>
 int blocking(const char* pmpi_name, MPI_Comm comm, Arguments... arguments) {
   return enter(pmpi_name, comm, [&](const char* name) {
     Communicator& communicator = Communicator::of_collective(name, comm);
+    if (Kind::kSpreadsFromRoot) communicator.collectives.has_unchecked_roots = true;
     record_call(name, communicator, CallKind::kOperation, [&] {
       Kind what(communicator, arguments...);
       run_to_end(name, communicator, what);
@@ -95,6 +99,7 @@ int nonblocking(const char* pmpi_name, MPI_Comm comm, MPI_Request* request,
                 Arguments... arguments) {
   return enter(pmpi_name, comm, [&](const char* name) {
     Communicator& communicator = Communicator::of_collective(name, comm);
+    if (Kind::kSpreadsFromRoot) communicator.collectives.has_unchecked_roots = true;
     record_call(name, communicator, CallKind::kOperation, [&] {
       MPI_Request& handle = required(request, "request");
       handle =
@@ -108,6 +113,7 @@ int persistent(const char* pmpi_name, MPI_Comm comm, MPI_Info hints, MPI_Request
                Arguments... arguments) {
   return enter(pmpi_name, comm, [&](const char* name) {
     Communicator& communicator = Communicator::of_collective(name, comm);
+    if (Kind::kSpreadsFromRoot) communicator.collectives.has_persistent_roots = true;
     record_call(name, communicator, CallKind::kSeries, [&] {
       Info::check(hints);
       MPI_Request& handle = required(request, "request");

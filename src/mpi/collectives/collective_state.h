@@ -6,6 +6,7 @@
 #include "base/intrusive_list.h"
 #include "mpi/collectives/call_history.h"
 #include "mpi/collectives/scratch_queue.h"
+#include "protocol/common/call_balance.h"
 #include "protocol/rank/collective/team.h"
 #include "rank/tasks.h"
 
@@ -22,6 +23,10 @@ struct CollectiveState {
   IntrusiveList<Turn, &Turn::hook> unfinished;  // the nonblocking ones, oldest first
   ScratchQueue scratch_queue;                   // for the persistent ones
   CallHistory history;
+  CallBalance ledger;  // this communicator's part of call_ledger
+  // Like the history, these follow from the calls alone, so all ranks have the same.
+  bool has_unchecked_roots = false;
+  bool has_persistent_roots = false;
 };
 
 }  // namespace sluice::mpi

@@ -1,6 +1,7 @@
 // Barrier, and the collectives that move data to or from a root.
 #include "mpi/collectives/buffer_arguments.h"
 #include "mpi/collectives/collective_call.h"
+#include "mpi/collectives/joint_call.h"
 
 namespace sluice::mpi {
 namespace {
@@ -11,8 +12,33 @@ class Barrier final : public Collective {
   collective::Step algorithm(collective::Operation& op) override { return collective::barrier(op); }
 };
 
+// A program passes a barrier before it trusts what it has saved. So after a broadcast or scatter
+// the barrier is an allreduce of the communicator's ledger, and does not leave that to the end.
+void pass_barrier(const char* name, Communicator& communicator) {
+  CollectiveState& state = communicator.collectives;
+  if (communicator.is_inter() || !(state.has_unchecked_roots || state.has_persistent_roots)) {
+    Barrier barrier(communicator);
+    return run_to_end(name, communicator, barrier);
+  }
+  std::array<std::uint64_t, 3> sums{};
+  {
+    const Call call(name);
+    sums = {state.ledger.calls, state.ledger.arguments, state.unfinished.size()};
+  }
+  JointCall(name, communicator, "communicator").add_up(sums);
+  const auto [calls, arguments, unfinished] = sums;
+  state.has_unchecked_roots = calls != 0 || unfinished != 0;
+  if (CallBalance{calls, arguments}.shows_disagreement()) {
+    fail(MPI_ERR_OTHER,
+         "the ranks disagreed about the root, the lengths or the function of an earlier "
+         "collective, so some have wrong data");
+  }
+}
+
 class Broadcast final : public Collective {
  public:
+  static constexpr bool kSpreadsFromRoot = true;
+
   Broadcast(const Communicator& communicator, const Even& data, int root)
       : root_(checked_root(communicator, root)) {
     if (root != MPI_PROC_NULL) data_ = arguments_.view(data);
@@ -111,6 +137,8 @@ class Gather final : public RootedBlocks {
 
 class Scatter final : public RootedBlocks {
  public:
+  static constexpr bool kSpreadsFromRoot = true;
+
   Scatter(const Communicator& communicator, const Even& own, const auto& all, int root)
       : RootedBlocks(communicator, own, all, root, /*gathers=*/false) {}
   collective::Step algorithm(collective::Operation& op) override {
@@ -124,7 +152,13 @@ class Scatter final : public RootedBlocks {
 
 }  // namespace
 
-SLUICE_MPI(Barrier)(MPI_Comm comm) { return blocking<Barrier>(__func__, comm); }
+SLUICE_MPI(Barrier)(MPI_Comm comm) {
+  return enter(__func__, comm, [&](const char* name) {
+    Communicator& communicator = Communicator::of_collective(name, comm);
+    record_call(name, communicator, CallKind::kOperation,
+                [&] { pass_barrier(name, communicator); });
+  });
+}
 
 SLUICE_MPI(Ibarrier)(MPI_Comm comm, MPI_Request* request) {
   return nonblocking<Barrier>(__func__, comm, request);

@@ -39,7 +39,10 @@ int main(int argc, char** argv) {
     fflush(stdout);
     MPI_Abort(WORLD, 1);
   }
-  MPI_Barrier(WORLD);
+  if (MPI_Barrier(WORLD) != MPI_SUCCESS) {
+    puts("the barrier failed");
+    fflush(stdout);
+  }
   if (request != MPI_REQUEST_NULL) MPI_Request_free(&request);
   free(in);
   free(out);
