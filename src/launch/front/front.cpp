@@ -51,7 +51,10 @@ Front::Front(const RunOptions& options, Console& console, RankSessions& sessions
                     }}),
       whereabouts_(options.keepers()) {
   streams_.emplace(options, console, loop_,
-                   messages_ ? std::move(messages_->reader) : os::FileDescriptor());
+                   messages_ ? std::move(messages_->reader) : os::FileDescriptor(),
+                   [this](std::string_view line) {
+                     if (starter_) starter_->on_message(line);
+                   });
   watch_signals();
   if (options.has_local_nodes()) sessions.take_charge_of(0, options.job.shape.ranks);
   for (KeeperId keeper = 0; keeper < options.keepers(); ++keeper)
@@ -136,8 +139,10 @@ void Front::tell_of_slow_start() {
   if (awaited.empty()) return;
   const bool is_queued =
       options_.starter == StarterKind::kSrun && std::ssize(awaited) == options_.keepers();
-  say(start_notice_.line(is_queued ? "the start waits for Slurm; another step may hold the nodes"
-                                   : "the start waits for " + name_machines(awaited)));
+  say(start_notice_.line(
+      "the start waits for " +
+      (is_queued ? starter_->obstacle().value_or("Slurm; another step may hold the nodes")
+                 : name_machines(awaited))));
 }
 
 bool Front::on_heard(KeeperId keeper) {

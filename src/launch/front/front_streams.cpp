@@ -23,12 +23,14 @@ bool may_share_descriptors(const RunOptions& options) {
 }  // namespace
 
 FrontStreams::FrontStreams(const RunOptions& options, Console& console, os::EventLoop& loop,
-                           os::FileDescriptor messages)
+                           os::FileDescriptor messages,
+                           std::function<void(std::string_view)> on_message)
     : is_labelled_(options.label),
       attempts_left_(options.restarts + 1),
       console_(console),
       loop_(loop),
-      messages_(std::move(messages)) {
+      messages_(std::move(messages)),
+      on_message_(std::move(on_message)) {
   fcntl(messages_.get(), F_SETFL, O_NONBLOCK);
   if (messages_) loop.add(messages_.get(), EPOLLIN, [this](std::uint32_t) { pass_on_messages(); });
   if (options.restarts > 0) {
@@ -65,6 +67,7 @@ void FrontStreams::pass_on_messages() {
   while (const std::size_t length = unfinished_message_.find('\n') + 1) {
     const std::string line = unfinished_message_.substr(0, length);
     unfinished_message_.erase(0, length);
+    on_message_(line);
     if (!is_noise_of_srun(line) && !is_echo_of_invitation(line)) lines += line;
   }
   if (!lines.empty()) console_.quote(lines);

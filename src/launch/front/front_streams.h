@@ -17,7 +17,7 @@ class FrontStreams {
  public:
   // `messages` has what srun or ssh themselves print, if there are any.
   FrontStreams(const RunOptions& options, Console& console, os::EventLoop& loop,
-               os::FileDescriptor messages);
+               os::FileDescriptor messages, std::function<void(std::string_view)> on_message);
   // Leaves it to a thread to write what a slow reader has not taken yet.
   ~FrontStreams();
 
@@ -54,6 +54,7 @@ class FrontStreams {
   Console& console_;
   os::EventLoop& loop_;
   const os::FileDescriptor messages_;
+  const std::function<void(std::string_view)> on_message_;
   std::string unfinished_message_;
   const std::shared_ptr<InputLender> lender_ = std::make_shared<InputLender>();  // with its thread
   std::optional<StreamSender> input_;

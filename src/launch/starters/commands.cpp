@@ -17,8 +17,8 @@
 
 namespace sluice::launch {
 
-std::string output_of(const char* command) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> answer(popen(command, "re"), pclose);
+std::string output_of(const std::string& command) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> answer(popen(command.c_str(), "re"), pclose);
   std::string text(64 * kKiB, '\0');
   text.resize(answer ? std::fread(text.data(), 1, text.size(), answer.get()) : 0);
   return text;

@@ -10,7 +10,7 @@
 namespace sluice::launch {
 
 // What a shell's command prints, up to 64 KiB. Give it users' text only in variables.
-std::string output_of(const char* command);
+std::string output_of(const std::string& command);
 
 class Commands {
  public:

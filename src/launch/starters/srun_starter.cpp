@@ -1,17 +1,19 @@
 // In a Slurm allocation, one step has a keeper on each node as its task.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <csignal>
+#include <iterator>
 #include <sstream>
 
 #include "launch/process/surroundings.h"
 #include "launch/starters/commands.h"
+#include "launch/starters/earlier_steps.h"
 #include "launch/starters/lent_descriptors.h"
 #include "launch/starters/process_hold.h"
 #include "launch/starters/starter.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
-#include "os/host_name.h"
 #include "pmi/client.h"
 
 namespace sluice::launch {
@@ -49,14 +51,18 @@ void prepare_environment() {
   for (const char* name : {"SLURM_EXACT", "SLURM_EXCLUSIVE"}) unsetenv(name);
 }
 
+// A line for each job of our array, which begins with its id. The user's filters could hide ours.
+std::string ask_squeue_for(std::string_view field) {
+  return fmt::format(
+      "unset SQUEUE_ACCOUNT SQUEUE_LICENSES SQUEUE_NAMES SQUEUE_PARTITION SQUEUE_QOS "
+      "SQUEUE_STATES SQUEUE_USERS; squeue -h -j \"$SLURM_JOB_ID\" -o '%A {}' 2> /dev/null",
+      field);
+}
+
 // Under --no-kill, Slurm takes a lost node out of the job, and a step that needs it waits for ever.
 int nodes_for_step(const RunOptions& options) {
   if (options.keepers() == 1) return 1;
-  // The user's filters could hide the job.
-  std::istringstream jobs(
-      output_of("unset SQUEUE_ACCOUNT SQUEUE_LICENSES SQUEUE_NAMES SQUEUE_PARTITION SQUEUE_QOS "
-                "SQUEUE_STATES SQUEUE_USERS; "
-                "squeue -h -j \"$SLURM_JOB_ID\" -o '%A %D' 2> /dev/null"));
+  std::istringstream jobs(output_of(ask_squeue_for("%D")));
   for (int job = 0, left = 0; jobs >> job >> left;) {
     if (job != pmi::number_in("SLURM_JOB_ID")) continue;  // another of its array
     if (left >= options.job.shape.nodes) return std::min(left, options.keepers());
@@ -67,23 +73,22 @@ int nodes_for_step(const RunOptions& options) {
   return options.keepers();
 }
 
-// Slurm never sees the end of a step one of whose nodes has rebooted, though its srun is gone.
-bool are_only_dead_steps_left() {
-  const std::string own_host = os::host_name();
-  const std::string own = "SrunHost:Pid=" + own_host.substr(0, own_host.find('.'));
-  std::istringstream steps(
-      output_of("scontrol --oneliner show step \"$SLURM_JOB_ID\" 2> /dev/null"));
-  bool is_any_dead = false;
-  for (std::string step; std::getline(steps, step);) {
-    if (std::isdigit(static_cast<unsigned char>(step[step.find('.') + 1])) == 0)
-      continue;  // "batch"
-    const std::size_t srun = std::min(step.find(own + ":"), step.find(own + "."));
-    if (srun == std::string::npos) return false;
-    const pid_t process = std::atoi(step.c_str() + step.find(':', srun + own.size()) + 1);
-    if (kill(process, 0) == 0) return false;
-    is_any_dead = true;
-  }
-  return is_any_dead;
+// The allocation's, as far as Slurm knows.
+std::set<std::string> names_of_nodes() {
+  std::istringstream names(
+      output_of(ask_squeue_for("%N") +
+                " | while read -r job nodes; do [ \"$job\" != \"$SLURM_JOB_ID\" ] || "
+                "scontrol show hostnames \"$nodes\"; done 2> /dev/null"));
+  return {std::istream_iterator<std::string>(names), {}};
+}
+
+// As in "srun: error: Task launch for StepId=1.0 failed on node n3: Socket timed out".
+std::optional<std::string> node_missed_in(std::string_view line) {
+  constexpr std::string_view kBefore = " failed on node ";
+  const std::size_t at = line.find(kBefore);
+  if (at == std::string_view::npos || line.find("Task launch for ") > at) return std::nullopt;
+  line.remove_prefix(at + kBefore.size());
+  return std::string(line.substr(0, line.find(':')));
 }
 
 // srun exits with the low byte of Slurm's error. These are a failure to connect, send or receive,
@@ -102,7 +107,13 @@ class SrunStarter : public Starter {
   SrunStarter(const RunOptions& options, Invitation invitation, int messages)
       : options_(options), invitation_(std::move(invitation)), srun_(messages) {
     prepare_environment();
-    start_step(nodes_for_step(options));
+    vouch_for_own_step(options);
+    const int nodes = nodes_for_step(options);
+    if (nodes < options.keepers()) {
+      earlier_steps_.look();
+      must_overlap_ = may_overlap(nodes);
+    }
+    start_step(nodes);
   }
 
   ~SrunStarter() override { let_srun_run(); }
@@ -112,10 +123,26 @@ class SrunStarter : public Starter {
     stop_at_ = os::now() + (++calls_ == nodes_ ? kHeartbeatInterval : 4 * kHeartbeatInterval);
   }
 
+  void on_message(std::string_view line) override {
+    if (const std::optional<std::string> node = node_missed_in(line)) missed_.insert(*node);
+  }
+
+  std::optional<std::string> obstacle() const override {
+    const std::optional<std::string> step = earlier_steps_.orphan();
+    if (!step) return std::nullopt;
+    return fmt::format("the ranks of step {}, which has lost its sluice run", *step);
+  }
+
   void advance(Coordinator& coordinator) override {
     const Time now = os::now();
     if (now >= retry_at_ && !coordinator.is_over()) try_again(coordinator);
-    if (calls_ == 0 && now >= recount_at_ && !coordinator.is_over()) recount_nodes(coordinator);
+    if (calls_ == 0 && !coordinator.is_over()) {
+      if (now >= first_look_at_) {
+        first_look_at_ = kNever;
+        earlier_steps_.look();  // an orphan's time runs from now
+      }
+      if (now >= std::min(recount_at_, earlier_steps_.next_change())) recount_nodes(coordinator);
+    }
     if (coordinator.is_over() || coordinator.may_all_have_died(now)) return let_srun_run();
     if (coordinator.attempts() == 0 || now < stop_at_ || process_ == 0) return;
     hold_.hold(process_);
@@ -128,12 +155,11 @@ class SrunStarter : public Starter {
     const std::string cause = "srun " + os::describe_exit(child.wait_status);
     if (coordinator.attempts() == 0 && has_missed_a_node(child.wait_status)) {
       first_miss_at_ = std::min(first_miss_at_, os::now());
-      if (os::now() - first_miss_at_ <
-          std::min(options_.job.silence_limit.deadline(), options_.start_timeout())) {
-        retry_at_ = os::now() + kPauseAfterMiss;
-        return coordinator.await_keepers_anew();
-      }
-      return coordinator.fail_for_good(launchers_failure(cause, {}, kExitLostMachine));
+      if (os::now() - first_miss_at_ >=
+          std::min(options_.job.silence_limit.deadline(), options_.start_timeout()))
+        lasting_miss_ = cause;
+      retry_at_ = os::now() + kPauseAfterMiss;  // by when we have read its messages, too
+      return coordinator.await_keepers_anew();
     }
     if (coordinator.attempts() == 0 || coordinator.is_over() || WIFSIGNALED(child.wait_status))
       return coordinator.fail_for_good(launchers_failure(cause));
@@ -158,9 +184,9 @@ class SrunStarter : public Starter {
         "--kill-on-bad-exit=0",
         "--wait=0"};
     // Jobs of one machine run side by side, as they do from a shell that is on the node.
-    // And Slurm may never see the end of an earlier step that has lost a node.
-    if (nodes == 1 || nodes < options_.keepers() || must_overlap_)
-      command.emplace_back("--overlap");
+    if (nodes == 1 || must_overlap_) command.emplace_back("--overlap");
+    if (!left_out_.empty())
+      command.push_back(fmt::format("--exclude={}", fmt::join(left_out_, ",")));
     if (options_.is_step_on_own_node()) {
       command.push_back(fmt::format("--nodelist={}", std::getenv(kSlurmNodeVariable)));
       lend_descriptors();
@@ -169,19 +195,50 @@ class SrunStarter : public Starter {
     setenv(kInvitationVariable, Message(invitation_).dump().c_str(), 1);
     process_ = srun_.start(command, "");
     nodes_ = nodes;
+    missed_.clear();
   } catch (const std::system_error& why) {
     throw LaunchError(fmt::format(
         "cannot run srun to reach the allocation's {} nodes: {}; give --local-nodes 1 to stay here",
         nodes, why.code().message()));
   }
 
+  // Slurm may never see the end of an earlier step that has lost a node.
+  bool may_overlap(int nodes) const {
+    return !earlier_steps_.orphan() &&
+           (nodes < options_.keepers() || earlier_steps_.are_only_dead_ones_left());
+  }
+
+  int count_nodes() const {
+    if (left_out_.empty()) return nodes_for_step(options_);
+    const std::set<std::string> names = names_of_nodes();
+    if (names.empty()) return nodes_;
+    const auto left = static_cast<int>(std::ranges::count_if(
+        names, [this](const std::string& name) { return !left_out_.contains(name); }));
+    if (left >= options_.job.shape.nodes) return std::min(left, options_.keepers());
+    throw LaunchError(fmt::format("the job needs {} nodes, and srun cannot reach {}",
+                                  options_.job.shape.nodes, fmt::join(left_out_, ", ")),
+                      kExitLostMachine);
+  }
+
+  // One node would fail each new step, so we do without it as if Slurm had given it up.
+  void leave_out_missed_nodes(const std::string& cause) {
+    const std::size_t before = left_out_.size();
+    for (const std::string& name : names_of_nodes()) {
+      if (missed_.contains(name)) left_out_.insert(name);
+    }
+    if (left_out_.size() == before || options_.keepers() == 1)
+      throw LaunchError(cause, kExitLostMachine);
+    first_miss_at_ = kNever;
+  }
+
   // Slurm may give a node up while our step waits for it.
   void recount_nodes(Coordinator& coordinator) try {
-    const int nodes = nodes_for_step(options_);
+    const int nodes = count_nodes();
+    earlier_steps_.look();
     recount_at_ = os::now() + kRecountInterval;
-    const bool is_blocked = nodes < nodes_ || (!must_overlap_ && are_only_dead_steps_left());
+    const bool is_blocked = nodes < nodes_ || (!must_overlap_ && may_overlap(nodes));
     if (!is_blocked || process_ == 0) return;
-    must_overlap_ = true;
+    must_overlap_ |= !earlier_steps_.orphan();
     kill(process_, SIGKILL);
     start_step(nodes);
   } catch (const LaunchError& error) {
@@ -193,7 +250,8 @@ class SrunStarter : public Starter {
     calls_ = 0;
     ++invitation_.generation;
     must_overlap_ = true;
-    start_step(nodes_for_step(options_));
+    if (lasting_miss_) leave_out_missed_nodes(*std::exchange(lasting_miss_, std::nullopt));
+    start_step(count_nodes());
   } catch (const LaunchError& error) {
     coordinator.fail_for_good(launchers_failure(error.what(), {}, error.exit_code));
   }
@@ -208,6 +266,11 @@ class SrunStarter : public Starter {
   pid_t process_ = 0;  // until it has ended
   int nodes_ = 0;
   int calls_ = 0;
+  EarlierSteps earlier_steps_;
+  std::set<std::string> missed_;  // by the latest step
+  std::set<std::string> left_out_;
+  std::optional<std::string> lasting_miss_;  // how srun has ended, when we no longer just try again
+  Time first_look_at_ = os::now() + kPulseInterval;
   Time recount_at_ = os::now() + kRecountInterval;
   Time stop_at_ = kNever;
   Time first_miss_at_ = kNever;
@@ -240,6 +303,7 @@ std::optional<Invitation> invitation_from_srun() {
   auto invitation = Message::parse(text).get<Invitation>();
   explicit_bzero(text, std::strlen(text));  // or /proc would still show the secret
   unsetenv(kInvitationVariable);
+  forget_who_vouches();
   invitation.keeper = pmi::number_in("SLURM_PROCID").value_or(0);
   for (const char* name : kVariablesForRanksOnly) rename_variable(hidden_name(name), name);
   borrow_descriptors();

@@ -21,6 +21,10 @@ class Starter {
 
   virtual void on_first_call(KeeperId /*keeper*/) {}
   virtual void before_restart() {}
+  // A line that its commands have printed.
+  virtual void on_message(std::string_view /*line*/) {}
+  // What keeps all keepers from starting, if it knows.
+  virtual std::optional<std::string> obstacle() const { return std::nullopt; }
   // After each turn of the coordinator.
   virtual void advance(Coordinator& /*coordinator*/) {}
   // Tells the coordinator what a child's end means, if anything.

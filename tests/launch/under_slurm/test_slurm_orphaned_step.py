@@ -1,4 +1,5 @@
 """A killed front's step should hold the allocation for just as long as its ranks run."""
+# Each test runs by itself.
 
 import signal
 
@@ -6,7 +7,6 @@ import processes
 import slurm
 from harness import subject, sums, wait_until
 from job_test import SLUICE
-from open_bug import open_bug
 
 SCRIPT = '"$0" run -n 3 "$1" until never & echo front $!; wait; exec "$0" run -n 3 "$1" sum'
 
@@ -33,7 +33,6 @@ class OrphanedStep(slurm.SlurmTest):
         (self.directory / "go").touch()
         self.assertEqual(run.process.wait(200), 0, run.err)
 
-    @open_bug("slurm-rerun-waits-behind-orphaned-srun", "in vain for the rerun")
     def test_a_rerun_does_not_wait_behind_the_srun_of_a_killed_front(self):
         run = self.start_command("salloc", "-Q", "-N", 3, "sh", "-c", SCRIPT, SLUICE, subject())
         agent = run.wait_ready(3)[1][1]
@@ -47,3 +46,19 @@ class OrphanedStep(slurm.SlurmTest):
         finally:
             processes.send_signal([step_daemon], signal.SIGCONT)
         self.assertEqual(run.code, 0, run.err)
+        self.assertRegex(run.err, r"waits for the ranks of step \d+\.0, which has lost its sluice")
+
+    def test_ranks_that_outstay_their_time_are_killed_before_the_next_job(self):
+        script = (
+            '"$0" run -n 3 --grace 0 "$1" until never & echo front $!; wait; '
+            'exec "$0" run -n 3 --no-mpi sh -c "echo next; until [ -e go ]; do sleep 0.1; done"'
+        )
+        run = self.start_command("salloc", "-Q", "-N", 3, "sh", "-c", script, SLUICE, subject())
+        ranks = run.wait_ready(3)
+        keepers = [processes.Pid(processes.status(agent)["PPid"]) for _, agent in ranks.values()]
+        processes.send_signal(keepers, signal.SIGSTOP)  # so none of them ends its ranks
+        processes.send_signal([processes.Pid(run.lines("front ")[0].split()[1])], signal.SIGKILL)
+        processes.wait_until(lambda: run.lines("next"), 150, "the next job")
+        left = [name for name in self.processes().values() if name == "subject"]
+        (self.directory / "go").touch()
+        self.assertEqual((left, run.code), ([], 0), run.err)

@@ -6,7 +6,6 @@ import processes
 import slurm
 from harness import subject, wait_until
 from job_test import SLUICE
-from open_bug import open_bug
 
 SCRIPT = (
     "echo allocated; until [ -e cut ]; do sleep 0.1; done; "
@@ -14,16 +13,16 @@ SCRIPT = (
 )
 WALL = (
     "table ip wall { chain in { type filter hook input priority 0; "
-    "tcp dport 17010 reject with icmp type host-unreachable; }; }"
+    "tcp dport %d reject with icmp type host-unreachable; }; }"
 )
 
 
 class UnreachableNode(slurm.SlurmTest):
-    def exit_code_with(self, *options):
+    def exit_code_with(self, *options, port=17010):
         job = (SLUICE, "run", "-n", 3, *options, subject(), "sum")
         run = self.start_command("salloc", "-Q", "-k", "-N", 3, "sh", "-c", SCRIPT, "sh", *job)
         wait_until(lambda: run.out, "the allocation")
-        network.run("nft", WALL)
+        network.run("nft", WALL % port)
         (self.directory / "cut").touch()
         [line] = processes.wait_until(lambda: run.lines("code "), 150, "the start to end")
         network.run("nft", "delete table ip wall")
@@ -34,6 +33,8 @@ class UnreachableNode(slurm.SlurmTest):
     def test_a_start_that_fails_for_it_asks_for_a_requeue(self):
         self.assertEqual(self.exit_code_with(), 75)
 
-    @open_bug("slurm-start-fails-despite-a-spare", "!= 0")
     def test_the_job_starts_without_an_unreachable_spare(self):
         self.assertEqual(self.exit_code_with("--restarts", 1, "--spares", 1), 0)
+
+    def test_the_spare_takes_the_place_of_an_unreachable_node(self):
+        self.assertEqual(self.exit_code_with("--restarts", 1, "--spares", 1, port=17009), 0)
