@@ -38,6 +38,8 @@ enum class Word : std::uint8_t {
   kInterrupted,  // nothing: a signal to end the job has found the ranks still running
   kInputRead,    // how many bytes rank 0 has read; see front/lent_input.h
   kUnheeded,     // SIGUSR1 or SIGUSR2, on which no rank can act before the next attempt
+  kIgnored,      // a kept one, which the next attempt gets unless some machine has said:
+  kHeeded,       // a kept one, for which a rank has been ready
   kWatched,      // nothing: a `sluice status --watch` waits at this keeper for the exit code
   kSignalled,    // one of those, which a scheduler has sent to the keeper and its sound attempt
   kOrphans,      // whether their sign is up; see process/orphan_sign.h

@@ -183,6 +183,11 @@ void Front::on_word(KeeperId keeper, Word word, const Message& body) {
     case Word::kUnheeded:
       if (coordinator_.machine_of(keeper)) signals_for_next_attempt_.insert(body.get<int>());
       return;
+    case Word::kIgnored:
+    case Word::kHeeded:
+      if (coordinator_.machine_of(keeper))
+        (word == Word::kIgnored ? ignored_signals_ : heeded_signals_).insert(body.get<int>());
+      return;
     case Word::kSignalled:
       return on_keepers_signal(keeper, body.get<int>());
     case Word::kOrphans:
@@ -281,6 +286,10 @@ void Front::begin_attempt() {
     ++orders.machine;
   }
   streams_->start_input(switchboard_.line(coordinator_.roster().front()));
+  for (const int signal : std::exchange(ignored_signals_, {})) {
+    if (!heeded_signals_.contains(signal)) signals_for_next_attempt_.insert(signal);
+  }
+  heeded_signals_.clear();
   for (const int signal : std::exchange(signals_for_next_attempt_, {})) on_user_signal(signal);
 }
 

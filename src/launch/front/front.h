@@ -79,6 +79,8 @@ class Front : private Coordinator::Port {
   bool is_any_machine_terminated_ = false;  // in this attempt
   Time orphans_due_by_ = kNever;
   std::set<int> signals_for_next_attempt_;
+  std::set<int> ignored_signals_;  // these two are of the latest attempt
+  std::set<int> heeded_signals_;
   std::map<int, Time> keepers_signals_;
   std::map<int, Time> latest_signals_;                                    // theirs or ours
   std::map<int, Time> signals_met_a_fault_;                               // and when that ended

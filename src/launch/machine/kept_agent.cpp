@@ -51,10 +51,13 @@ class KeptAgent {
         if (line_.unconfirmed() == 0) line_.send(Word::kReport, report_json(report));
       });
     }
+    UserSignals& signals = supervisor.user_signals();
+    signals.tell_of_takers([this](int signal) { line_.send(Word::kHeeded, signal); });
     const Outcome outcome = supervisor.run();
     if (supervisor.were_ranks_interrupted()) line_.send(Word::kInterrupted);
     tell_of_stop();
-    for (const int signal : supervisor.undelivered_signals()) line_.send(Word::kUnheeded, signal);
+    for (const int signal : signals.undelivered()) line_.send(Word::kUnheeded, signal);
+    for (const int signal : signals.ignored()) line_.send(Word::kIgnored, signal);
     line_.send(Word::kEnded, outcome);
     if (has_report) line_.send(Word::kReport, report_json(supervisor.report(outcome)));
   }

@@ -65,7 +65,7 @@ class NodeSupervisor {
     return service_->stop_requests();
   }
 
-  std::set<int> undelivered_signals() const { return user_signals_.undelivered(); }
+  UserSignals& user_signals() { return user_signals_; }
 
   // Fails the job, unless it has failed already. Handlers on the loop may call this.
   void fail(const std::string& what, int exit_code, Blame blame = {}) {

@@ -1,8 +1,9 @@
 #include "launch/node/user_signals.h"
 
+#include <algorithm>
 #include <csignal>
+#include <utility>
 
-#include "os/process_state.h"
 #include "os/process_tree.h"
 
 namespace sluice::launch {
@@ -33,7 +34,7 @@ void UserSignals::pass_on(int signal, std::span<const Recipient> ranks) {
       signalled.insert(each.child);
     }
   }
-  if (!has_started) kept_[signal] = std::move(signalled);
+  if (!has_started) kept_[signal] = {.signalled = std::move(signalled)};
 }
 
 void UserSignals::send(int signal, pid_t process) {
@@ -60,11 +61,30 @@ void UserSignals::look_at_recipients() {
 
 std::set<int> UserSignals::undelivered() const {
   std::set<int> signals;
-  for (const auto& [signal, signalled] : kept_) {
-    if (signalled.empty() || started_at_ != kNever) signals.insert(signal);
+  for (const auto& [signal, kept] : kept_) {
+    if (started_at_ == kNever ? kept.signalled.empty() : !kept.is_only_ignored())
+      signals.insert(signal);
   }
   for (const auto& [signal, process] : stuck_) signals.insert(signal);
   return signals;
+}
+
+std::set<int> UserSignals::ignored() const {
+  std::set<int> signals;
+  for (const auto& [signal, kept] : kept_) {
+    if (kept.is_only_ignored()) signals.insert(signal);
+  }
+  return signals;
+}
+
+bool UserSignals::Kept::is_only_ignored() const {
+  return !owed.empty() && std::ranges::all_of(owed, [](const auto& each) { return each.second; });
+}
+
+// A rank that wakes now, or gets ready, is too late.
+void UserSignals::on_job_failed() {
+  has_failed_ = true;
+  unconfirmed_.clear();
 }
 
 void UserSignals::on_job_started() {
@@ -75,8 +95,8 @@ void UserSignals::on_job_started() {
 void UserSignals::advance(std::span<const Recipient> ranks) {
   look_at_recipients();
   const bool has_started = started_at_ != kNever;
-  if (has_started) deliver_kept(ranks);
-  const bool is_done = unconfirmed_.empty() && (!has_started || kept_.empty());
+  if (has_started && !has_failed_) deliver_kept(ranks);
+  const bool is_done = unconfirmed_.empty() && (!has_started || has_failed_ || kept_.empty());
   const bool is_late =
       unconfirmed_.empty() && has_started && os::now() >= started_at_ + kTimeToSetHandler;
   next_look_ = is_done ? kNever : os::now() + (is_late ? kLookLaterEvery : kLookEvery);
@@ -84,33 +104,38 @@ void UserSignals::advance(std::span<const Recipient> ranks) {
 
 void UserSignals::deliver_kept(std::span<const Recipient> ranks) {
   const Looks held_before = std::exchange(held_back_, {});
-  for (auto kept = kept_.begin(); kept != kept_.end();) {
-    auto& [signal, signalled] = *kept;
-    bool is_still_owed = false;
+  for (auto entry = kept_.begin(); entry != kept_.end();) {
+    auto& [signal, kept] = *entry;
+    const bool was_taken = !kept.served.empty();
     for (const Recipient& each : ranks) {
-      if (signalled.contains(each.program)) continue;
-      if (each.program != 0 && is_ready_for({signal, each.program}, held_before)) {
-        send(signal, each.program);
-        signalled.insert(each.program);
-      } else {
-        is_still_owed = true;
-      }
+      if (kept.signalled.contains(each.program)) kept.served.insert(each.child);
+      if (kept.served.contains(each.child)) continue;
+      // It stays owed to a rank that has died.
+      bool& is_ignored = kept.owed[each.child];
+      const os::ProcessState state =
+          each.program != 0 ? os::state_of(each.program) : os::ProcessState{};
+      if (state.life != os::ProcessState::Life::kAlive) continue;
+      is_ignored = state.ignores(signal);
+      if (!is_ready_for({signal, each.program}, state, held_before)) continue;
+      send(signal, each.program);
+      kept.served.insert(each.child);
+      kept.owed.erase(each.child);
     }
-    kept = is_still_owed ? std::next(kept) : kept_.erase(kept);
+    if (!was_taken && !kept.served.empty() && on_taken_) on_taken_(signal);
+    entry = kept.owed.empty() && !kept.served.empty() ? kept_.erase(entry) : std::next(entry);
   }
 }
 
 // A program that takes the signal by sigwait() or signalfd() shows no handler. But any program
 // blocks all signals for a while as it starts a thread or a child, so that takes longer to believe.
-// So does ignoring it, which a program may do only until it sets its handler.
-bool UserSignals::is_ready_for(const Delivery& delivery, const Looks& held_before) {
+// One that only ignores it may do so until it sets its handler, however late that is.
+bool UserSignals::is_ready_for(const Delivery& delivery, const os::ProcessState& state,
+                               const Looks& held_before) {
   constexpr int kBlockedOnlyByTheCLibrary = 32;
   const auto [signal, program] = delivery;
-  const os::ProcessState state = os::state_of(program);
   if (state.catches(signal)) return true;
   if (state.blocks(kBlockedOnlyByTheCLibrary)) return false;
-  if (!state.blocks(signal) && !state.ignores(signal) && !os::waits_for_a_signal(program))
-    return false;
+  if (!state.blocks(signal) && !os::waits_for_a_signal(program)) return false;
   const int looks = held_before.contains(delivery) ? held_before.at(delivery) + 1 : 1;
   held_back_[delivery] = looks;
   return looks >= (state.blocks(SIGVTALRM) || state.ignores(signal) ? 25 : 2);

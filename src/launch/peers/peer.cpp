@@ -177,6 +177,10 @@ void Peer::on_word(Word word, const Message& body) {
     user_signals_[body.get<int>()] = false;
     regrouping_.on_signal_unheeded(body.get<int>());
   }
+  if (word == Word::kIgnored && seed_ == regrouping_.plan().seed)
+    regrouping_.on_signal_ignored(body.get<int>());
+  if (word == Word::kHeeded && seed_ == regrouping_.plan().seed)
+    regrouping_.on_signal_heeded(body.get<int>());
   if (word != Word::kFailure) return;
   const auto failure = body.get<JobFailure>();
   console_.say_job_failed(failure.cause);

@@ -88,6 +88,7 @@ void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
       backed_at_ = std::max(backed_at_, written_after - Duration(other.backed_ago_ns));
   }
   own_.have_all_accepted |= other.have_all_accepted;
+  own_.heeded_signals.insert(other.heeded_signals.begin(), other.heeded_signals.end());
   if (other.sees_it_run || other.has_enough) waiting_since_ = now;
   if (other.news <= own_.news) return;
   take_news(other.news, other.outcome, now);
@@ -293,6 +294,9 @@ std::set<int> Regrouping::owed_signals(const std::vector<NodeId>& missing, Time 
     const Standing* standing = fresh_standing(keeper, now);
     if (!standing || standing->seed != own_.seed) continue;
     owed.insert(standing->unheeded_signals.begin(), standing->unheeded_signals.end());
+    for (const int signal : standing->ignored_signals) {
+      if (!own_.heeded_signals.contains(signal)) owed.insert(signal);
+    }
     for (const auto& [signal, stamp] : standing->signal_stamps_ns) {
       if (has_any_machine_missed(signal, signalled_at(keeper, signal), missing))
         owed.insert(signal);

@@ -67,6 +67,8 @@ struct Standing {
   Outcome outcome;                               // if there is news
   std::map<int, std::int64_t> signal_stamps_ns;  // when it last had SIGUSR1 and SIGUSR2
   std::set<int> unheeded_signals;                // by one of its ranks
+  std::set<int> ignored_signals;  // kept ones, which are owed only if no rank has heeded them
+  std::set<int> heeded_signals;   // on any machine
 };
 
 // The owner calls advance() after each event, and at least once in each kPulseInterval.
@@ -107,6 +109,8 @@ class Regrouping {
     own_.signal_stamps_ns[signal] = (now - Time{}).count();
   }
   void on_signal_unheeded(int signal) { own_.unheeded_signals.insert(signal); }
+  void on_signal_ignored(int signal) { own_.ignored_signals.insert(signal); }
+  void on_signal_heeded(int signal) { own_.heeded_signals.insert(signal); }
   void forbid_restarts() { may_restart_ = false; }
   void advance(Time now);
 

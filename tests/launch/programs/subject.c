@@ -186,6 +186,9 @@ static void be_stubborn(void) {
 
 static volatile sig_atomic_t received_signal;
 static void note_signal(int number) { received_signal = number; }
+static void tell_of_signal(int number) {
+  if (write(STDOUT_FILENO, "heeded\n", 7) != 7) _exit(number);
+}
 
 /* Waits for a signal, and then needs two seconds and all the other ranks to save its state. */
 static void checkpoint_on_signal(void) {
@@ -350,7 +353,8 @@ int main(int argc, char** argv) {
   if (strcmp(mode, "checkpoint") == 0) checkpoint_on_signal();
   if (strcmp(mode, "load-then-checkpoint") == 0) checkpoint_after_loading(argv[2]);
   if (strcmp(mode, "print-to-nobody") == 0 && is_last) print_to_nobody();
-  if (strcmp(mode, "until") == 0) {
+  if (strcmp(mode, "heed-until") == 0) signal(SIGUSR1, tell_of_signal);
+  if (strcmp(mode, "until") == 0 || strcmp(mode, "heed-until") == 0) {
     say_ready();
     loop_until(argv[2]);
     print_sum();

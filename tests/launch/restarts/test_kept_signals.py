@@ -64,23 +64,80 @@ class LateHandlers(LaunchTest):
         (self.directory / "loaded").touch()
         self.assertEqual(checkpoints_after_restart(self, [run], ready=2), CHECKPOINTS)
 
-    def test_it_is_not_kept_again_for_a_rank_that_ignores_it(self):
-        script = ('[ $SLUICE_ATTEMPT = 1 ] && exec env --block-signal=USR1 "$@"; trap "" USR1; '
-                  'echo waiting; until [ -e go ]; do sleep 0.05; done; exec "$@"')
-        run = self.start("-n", 1, "--restarts", 1, "sh", "-c", script, "sh",
-                         subject(), "until", "stop")
-        wait_until(lambda: run.lines("waiting"), "the wrapper")
-        run.process.send_signal(signal.SIGUSR1)
+
+class Ignoring:
+    """A launcher's class gives launch(), for two machines, and returns the runs."""
+
+    def start_and_signal(self, script, *mode):
+        script = 'echo waiting; until [ -e go ]; do sleep 0.05; done; ' + script
+        runs = self.launch("-n", 2, "--restarts", 1, "--grace", 1, "sh", "-c", script, "sh",
+                           subject(), *mode)
+        wait_until(lambda: len(lines_of(runs, "waiting")) == 2, "the wrappers")
+        for run in runs:
+            run.process.send_signal(signal.SIGUSR1)
+        time.sleep(2)
         (self.directory / "go").touch()
-        first, _ = run.wait_ready(1)[0]
-        time.sleep(30)  # for 25 looks, of which the slowest come once a second
-        processes.send_signal([first], signal.SIGKILL)
-        wait_until(lambda: len(run.lines("ready ")) == 2, "the second attempt")
+        return runs
+
+    def ranks(self):
+        return [pid for pid, name in self.processes().items() if name == "subject"]
+
+    def ignore_while_loading(self):
+        runs = self.start_and_signal('trap "" USR1; exec "$@"', "load-then-checkpoint", "handler")
+        wait_until(lambda: len(lines_of(runs, "loading")) == 2, "the first attempt")
+        time.sleep(12)
+        return runs
+
+    def check_a_late_handler(self):
+        runs = self.ignore_while_loading()
+        (self.directory / "loaded").touch()
+        self.assertEqual(checkpoints_after_restart(self, runs, ready=2), CHECKPOINTS)
+
+    def check_a_loss_while_all_ignore_it(self):
+        runs = self.ignore_while_loading()
+        processes.send_signal(self.ranks(), signal.SIGKILL)
+        wait_until(lambda: len(lines_of(runs, "loading")) == 4, "the second attempt")
+        (self.directory / "loaded").touch()
+        self.assertEqual(checkpoints_after_restart(self, runs, ready=2), CHECKPOINTS)
+
+    def check_a_loss_after_one_has_had_it(self):
+        runs = self.start_and_signal(
+            '[ $SLUICE_ATTEMPT$PMI_RANK = 01 ] || exec "$1" heed-until stop; '
+            'trap "" USR1; exec "$1" until stop')
+        wait_until(lambda: len(lines_of(runs, "ready ")) == 2, "the first attempt")
+        wait_until(lambda: lines_of(runs, "heeded"), "rank 0 to get it")
         time.sleep(3)
-        pending = [int(processes.status(pid)["ShdPnd"], 16)
-                   for pid, name in self.processes().items() if name == "subject"]
+        processes.send_signal(self.ranks(), signal.SIGKILL)
+        wait_until(lambda: len(lines_of(runs, "ready ")) == 4, "the second attempt")
+        time.sleep(3)
         (self.directory / "stop").touch()
-        self.assertEqual((pending, run.code), ([0], 0))
+        self.assertEqual([run.code for run in runs], [0] * len(runs))
+        self.assertEqual(lines_of(runs, "heeded"), ["heeded"])
+
+
+class IgnoringBelowAFront(Ignoring, LaunchTest):
+    def launch(self, *arguments):
+        return [self.start("--local-nodes", 2, *arguments)]
+
+    def test_it_waits_for_a_program_that_ignores_it_while_it_loads(self):
+        self.check_a_late_handler()
+
+    def test_it_is_kept_again_if_all_ranks_have_ignored_it(self):
+        self.check_a_loss_while_all_ignore_it()
+
+    def test_it_is_not_kept_again_for_a_rank_that_leaves_it_to_another(self):
+        self.check_a_loss_after_one_has_had_it()
+
+
+class IgnoringUnderJoin(Ignoring, LaunchTest):
+    def launch(self, *arguments):
+        return self.start_nodes(2, *arguments)
+
+    def test_it_is_kept_again_if_all_ranks_have_ignored_it(self):
+        self.check_a_loss_while_all_ignore_it()
+
+    def test_it_is_not_kept_again_for_a_rank_that_leaves_it_to_another(self):
+        self.check_a_loss_after_one_has_had_it()
 
 
 class OverSsh(ssh_hosts.SshTest):
@@ -152,8 +209,8 @@ class UnderJoin(ssh_hosts.HostsTest):
 
     def test_a_spare_forgets_a_signal_that_an_earlier_attempt_has_had(self):
         self.plug(1, "out")
-        runs = self.start_hosts("sh", "-c", '[ $SLUICE_ATTEMPT = 0 ] && trap "" USR1 && '
-                                'exec "$0" until stop; '
+        runs = self.start_hosts("sh", "-c", '[ $SLUICE_ATTEMPT = 0 ] && '
+                                'exec "$0" heed-until stop; '
                                 'exec env --block-signal=USR1 "$0" until stop', subject())
         wait_until(lambda: list(self.processes().values()).count("sluice-output") == 3, "the hosts")
         for run in runs:
