@@ -41,7 +41,8 @@ using Body = std::function<Ending(const RunOptions&, Console&, RankSessions&)>;
   const bool may_rejoin = options.join && options.restarts > 0;
   RankSessions sessions(
       options,
-      may_rejoin ? fmt::format("sluice-sweeper/{}/{}", options.job_id, options.join->self) : "");
+      may_rejoin ? fmt::format("sluice-sweeper/{}/{}", options.job_id, options.join->self) : "",
+      options.restarts > 0 && !starts_ranks_here(options));
   Console console;
   Ending ending;
   try {

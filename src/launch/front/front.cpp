@@ -110,7 +110,8 @@ Ending Front::run() {
 
 void Front::turn(Time deadline) {
   loop_.run_once(std::min({deadline, streams_due_at_, os::now() + kHeartbeatInterval}));
-  if (!options_.has_local_nodes()) sessions_.answer_for_other_hosts_until(end_of_open_leases());
+  for (KeeperId keeper = 0; !options_.has_local_nodes() && keeper < options_.keepers(); ++keeper)
+    sessions_.answer_for(keeper, end_of_open_lease(keeper));
   streams_due_at_ = streams_ ? streams_->advance() : kNever;
   if (!streams_) return;
   if (options_.restarts > 0 && !streams_->can_start_input_again() &&
@@ -124,9 +125,9 @@ void Front::turn(Time deadline) {
   if (coordinator_.attempts() == 0 && start_notice_.take_turn(os::now())) tell_of_slow_start();
 }
 
-// Our SIGTERM stretches them to cover the grace, and so may a keeper's own.
-Time Front::end_of_open_leases() const {
-  const Time end = coordinator_.end_of_open_leases();
+// Our SIGTERM stretches it to cover the grace, and so may a keeper's own.
+Time Front::end_of_open_lease(KeeperId keeper) const {
+  const Time end = coordinator_.end_of_open_lease(keeper);
   if (end == Time{} || (interrupted_by_ != SIGTERM && !is_any_machine_terminated_)) return end;
   return end + std::max(options_.grace - lease_term(options_.job.silence_limit), Duration{});
 }

@@ -29,7 +29,7 @@ class Front : private Coordinator::Port {
   std::unique_ptr<Starter> start_keepers();
   void watch_signals();
   void turn(Time deadline);
-  Time end_of_open_leases() const;
+  Time end_of_open_lease(KeeperId keeper) const;
   void tell_of_slow_start();
   bool on_heard(KeeperId keeper);
   void on_word(KeeperId keeper, Word word, const Message& body);

@@ -32,7 +32,8 @@ class Keeper {
   // Without a console and sessions it makes its own, and sends the ranks' output over its line.
   Keeper(const Invitation& invitation, Console* console, RankSessions* sessions,
          PrivateOffsets offsets = {})
-      : is_remote_(console == nullptr),
+      : id_(invitation.keeper),
+        is_remote_(console == nullptr),
         console_(console),
         sessions_(sessions),
         offsets_(std::move(offsets)),
@@ -63,10 +64,10 @@ class Keeper {
       if (outcome_ && has_sent_all_output()) tell_of_end();
     }
     // After a restart elsewhere, ours would replace the true one.
-    if (!is_dismissed_ && (options_.restarts == 0 || os::now() < lease_end())) {
+    if (!is_dismissed_ && (options_.restarts == 0 || os::now() < lease_end()))
       write_report_for_lost_front();
-      if (have_all_ranks_ended_) release_reruns();
-    }
+    if (!is_dismissed_ && own_console_ && options_.restarts > 0 && !has_abandoned_a_process())
+      release_reruns();
     if (is_remote_ && sessions_) sessions_->dismiss_sweeper();
     if (is_forwarding_ && has_abandoned_a_process()) dismiss_child(console_->forwarder());
     _exit(0);
@@ -292,17 +293,16 @@ class Keeper {
     attempt_->renew_lease(lease_end());
     outcome_ = attempt_->advance(now);
     !outcome_&& uplink_.may_front_have_died() ? orphan_sign_->put_up() : orphan_sign_->take_down();
-    have_all_ranks_ended_ = outcome_ && outcome_->kind == Outcome::Kind::kFinished;
     if (!outcome_) return;
     attempt_.reset();
     offsets_.hand_back();
     hurry_output(true);
   }
 
-  // The sweeper of a dead front would hold them back for the whole grace.
+  // The sweeper of a dead front would hold them back for our whole lease, and the grace.
   void release_reruns() {
     Errands work;  // our end must not wait for a file server
-    work.add([this] { orphan_sign_->mark_job_as_over(); });
+    work.add([this] { orphan_sign_->mark_as_left(id_); });
     if (!work.are_done_within(kFarewellLimit)) work.abandon();
   }
 
@@ -327,6 +327,7 @@ class Keeper {
                               : offer_machine();
   }
 
+  const KeeperId id_;
   const bool is_remote_;
   Console* console_;
   RankSessions* sessions_;
@@ -339,8 +340,7 @@ class Keeper {
   RunOptions options_;
   std::optional<WatchersDoor> watchers_;
   std::optional<OrphanSign> orphan_sign_;
-  bool have_all_ranks_ended_ = false;  // on every machine
-  bool sees_orphans_ = false;          // of an earlier job
+  bool sees_orphans_ = false;  // of an earlier job
   std::array<std::optional<StreamSender>, 2> output_;
   os::FileDescriptor listener_;
   Time terminated_at_ = kNever;

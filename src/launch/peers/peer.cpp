@@ -75,6 +75,8 @@ void Peer::turn() {
   if (regrouping_.is_plan_sound() && std::exchange(signalled_plan_, seed) != seed)
     user_signals_.clear();
   network_.advance();
+  for (KeeperId keeper = 0; keeper < options_.keepers(); ++keeper)
+    sessions_.answer_for(keeper, regrouping_.end_of_unattended_lease(keeper, os::now()));
   if (!attempt_ && !own_end_ && regrouping_.has_waited_in_vain(now)) give_up();
 }
 

@@ -63,7 +63,10 @@ PeerNetwork::PeerNetwork(const RunOptions& options, const std::string& input_dig
                              : listen_from(listening_address(), port + 1, options.metrics_port()),
                   applicant_.key, options.keepers(),
                   Door::Handlers{std::bind_front(&PeerNetwork::on_caller_message, this),
-                                 [this](Door::Caller caller) { callers_.erase(caller); }});
+                                 [this](Door::Caller caller) {
+                                   if (const auto known = callers_.extract(caller))
+                                     regrouping_.on_line_closed(known.mapped());
+                                 }});
   } catch (const std::system_error& error) {
     throw LaunchError(fmt::format(
         "cannot listen on port {}: {}; give --join another port, and --node-id 0 to one machine",
@@ -206,6 +209,8 @@ void PeerNetwork::call_next() try {
   if (!was_answered_) card_.door_host = host_of(local_address(socket.get()));
   show_card();
   const auto on_closed = [this](const SecureConnection::Closure& closure) {
+    if (closure.peer_hung_up || closure.error == ECONNRESET || closure.error == ECONNREFUSED)
+      regrouping_.on_line_closed(called_);
     if (!closure.peer_hung_up)
       trouble_ = closure.wrong_key ? "machine 0 has another secret" : closure.reason;
     call_.reset();

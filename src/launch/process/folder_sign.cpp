@@ -4,7 +4,10 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <ctime>
 #include <filesystem>
+#include <utility>
 
 #include "launch/net/keys.h"
 #include "launch/net/sockets.h"
@@ -16,7 +19,9 @@ namespace {
 
 // Longer than a short fault between the holder and its file server.
 constexpr Duration kLongestStandstill = SilenceLimit{}.deadline();
-constexpr mode_t kJobIsOver = S_IXUSR;
+constexpr char kHasLeft = 'x';
+// Nobody else may ever look for the file of another task.
+constexpr std::time_t kSecondsUntilLitter = 24 * 60 * 60;
 
 // Another user may have taken the name, as in /tmp.
 os::FileDescriptor open_own_folder(const std::string& path) {
@@ -26,11 +31,24 @@ os::FileDescriptor open_own_folder(const std::string& path) {
   return folder;
 }
 
+// It is opened anew, or NFS might not show what other hosts have written.
+void read_marks(int folder, const std::string& name, std::vector<std::atomic<bool>>& marks) {
+  const os::FileDescriptor file(openat(folder, name.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  std::string bytes(marks.size(), '\0');
+  std::ignore = read(file.get(), bytes.data(), bytes.size());
+  for (std::size_t keeper = 0; keeper < marks.size(); ++keeper) {
+    if (bytes[keeper] == kHasLeft) marks[keeper] = true;
+  }
+}
+
+// Only the holder's own host can tell.
+bool is_locked(int file) { return flock(file, LOCK_SH | LOCK_NB) != 0; }
+
 void hold(const std::string& path, const std::string& name, const std::shared_future<void>& end,
-          std::atomic<bool>& is_job_over) {
+          std::vector<std::atomic<bool>>* marks) {
   os::FileDescriptor folder;
   os::FileDescriptor file;
-  bool was_unmarked = false;  // some file systems give every file the same mode
+  const off_t least_size = marks ? std::ssize(*marks) : 0;
   do {
     // Whoever finds the folder empty, or us stopped for long, removes it.
     if (faccessat(folder.get(), name.c_str(), F_OK, 0) != 0) {
@@ -42,11 +60,8 @@ void hold(const std::string& path, const std::string& name, const std::shared_fu
       flock(file.get(), LOCK_EX | LOCK_NB);
     }
     // Unlike a write, this goes to the server at once and needs no free block.
-    std::ignore = ftruncate(file.get(), lseek(file.get(), 0, SEEK_END) + 1);
-    struct stat status {};
-    const bool is_marked = fstat(file.get(), &status) == 0 && (status.st_mode & kJobIsOver) != 0;
-    if (is_marked && was_unmarked) is_job_over = true;
-    was_unmarked = status.st_size > 0 && !is_marked;
+    std::ignore = ftruncate(file.get(), std::max(lseek(file.get(), 0, SEEK_END), least_size) + 1);
+    if (marks) read_marks(folder.get(), name, *marks);
   } while (end.wait_for(kPulseInterval) == std::future_status::timeout);
   file = {};
   unlinkat(folder.get(), name.c_str(), 0);
@@ -58,9 +73,9 @@ void hold(const std::string& path, const std::string& name, const std::shared_fu
 void FolderSign::put_up() try {
   if (holder_.joinable()) return;
   std::packaged_task<void()> work(
-      [path = path_, name = boot_id() + "." + random_text() + "." + job_id_ + "." + task_,
-       is_job_over = is_job_over_,
-       end = end_.emplace().get_future().share()] { hold(path, name, end, *is_job_over); });
+      [path = path_, name = boot_id() + "." + random_text() + (marks_ ? fronts_word_ : ".") + task_,
+       marks = marks_,
+       end = end_.emplace().get_future().share()] { hold(path, name, end, marks.get()); });
   is_down_ = work.get_future();
   holder_ = std::thread(std::move(work));
 } catch (const std::system_error&) {
@@ -75,15 +90,26 @@ void FolderSign::take_down() {
   is_done ? holder_.join() : holder_.detach();
 }
 
-void FolderSign::mark_job_as_over() const {
+bool FolderSign::visit_files(FunctionRef<void(int folder, const std::string& name)> visit) const {
   const os::FileDescriptor folder = open_own_folder(path_);
+  if (!folder) return false;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (name.find("." + job_id_ + ".") != std::string::npos)
-      fchmodat(folder.get(), name.c_str(), S_IRUSR | S_IWUSR | kJobIsOver, 0);
-  }
+       entry.increment(error))
+    visit(folder.get(), entry->path().filename());
+  return true;
+}
+
+void FolderSign::stand_for_front(std::size_t keepers) {
+  marks_ = std::make_shared<std::vector<std::atomic<bool>>>(keepers);
+}
+
+void FolderSign::mark_as_left(std::size_t keeper) const {
+  visit_files([&](int folder, const std::string& name) {
+    if (name.find(fronts_word_) == std::string::npos) return;
+    const os::FileDescriptor file(openat(folder, name.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+    std::ignore = pwrite(file.get(), &kHasLeft, 1, static_cast<off_t>(keeper));
+  });
 }
 
 bool FolderSign::is_held(int folder, const std::string& name) {
@@ -91,9 +117,7 @@ bool FolderSign::is_held(int folder, const std::string& name) {
   struct stat status {};
   if (fstat(file.get(), &status) != 0) return false;
   // On the holder's own host there is no need to wait.
-  if (status.st_size > 0 && name.starts_with(boot_id()) &&
-      flock(file.get(), LOCK_SH | LOCK_NB) == 0)
-    return false;
+  if (status.st_size > 0 && name.starts_with(boot_id()) && !is_locked(file.get())) return false;
   Sighting& seen = sightings_[name];
   if (seen.size != status.st_size) seen = {status.st_size, os::now()};
   return os::now() - seen.since < kLongestStandstill;
@@ -102,21 +126,58 @@ bool FolderSign::is_held(int folder, const std::string& name) {
 bool FolderSign::is_up(bool counts_other_tasks) {
   // NFS remembers that a name was missing, until its folder is opened.
   open_own_folder(std::filesystem::path(path_).parent_path());
-  const os::FileDescriptor folder = open_own_folder(path_);
-  if (!folder) return false;
   bool is_any_held = false;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(path_, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (is_held(folder.get(), name)) {
+  const bool has_folder = visit_files([&](int folder, const std::string& name) {
+    if (is_held(folder, name)) {
       is_any_held |= counts_other_tasks || name.ends_with(task_);
     } else {
-      unlinkat(folder.get(), name.c_str(), 0);
+      unlinkat(folder, name.c_str(), 0);
     }
-  }
-  if (!is_any_held) rmdir(path_.c_str());
+  });
+  if (has_folder && !is_any_held) rmdir(path_.c_str());
   return is_any_held;
+}
+
+void FolderSign::note_files_of_task() {
+  const bool has_folder = visit_files([this](int folder, const std::string& name) {
+    const os::FileDescriptor file(openat(folder, name.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    struct stat status {};
+    if (fstat(file.get(), &status) != 0 || name.find(fronts_word_) != std::string::npos) return;
+    if (status.st_mtime < std::time(nullptr) - kSecondsUntilLitter) {
+      unlinkat(folder, name.c_str(), 0);
+    } else if (name.ends_with(task_) && !(name.starts_with(boot_id()) && is_locked(file.get()))) {
+      sightings_[name].size = status.st_size;
+    }
+  });
+  if (has_folder) rmdir(path_.c_str());
+}
+
+void FolderSign::forget_those_that_grow() {
+  const os::FileDescriptor folder = open_own_folder(path_);
+  std::erase_if(sightings_, [&folder](const auto& seen) {
+    const os::FileDescriptor file(
+        openat(folder.get(), seen.first.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    struct stat status {};
+    return fstat(file.get(), &status) != 0 || status.st_size != seen.second.size;
+  });
+}
+
+// The first call gives them the time to grow, so that a sound job is not said to have stopped.
+bool FolderSign::has_any_stopped(Duration patience) {
+  if (first_look_at_ == kNever) {
+    note_files_of_task();
+    first_look_at_ = os::now();
+    for (; !sightings_.empty() && os::now() < first_look_at_ + 2 * kPulseInterval;
+         forget_those_that_grow())
+      std::this_thread::sleep_for(kHeartbeatInterval);
+  }
+  if (sightings_.empty()) return false;
+  forget_those_that_grow();
+  if (os::now() < first_look_at_ + patience) return !sightings_.empty();
+  for (const auto& [name, seen] : std::exchange(sightings_, {}))
+    unlinkat(open_own_folder(path_).get(), name.c_str(), 0);
+  rmdir(path_.c_str());
+  return false;
 }
 
 }  // namespace sluice::launch

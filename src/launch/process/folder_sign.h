@@ -14,7 +14,9 @@
 #include <optional>
 #include <string>
 #include <thread>
+#include <vector>
 
+#include "base/function_ref.h"
 #include "base/types.h"
 
 namespace sluice::launch {
@@ -23,7 +25,7 @@ class FolderSign {
  public:
   // `task` is a word that tells the jobs of a sweep apart.
   FolderSign(std::string path, std::string job_id, std::string task)
-      : path_(std::move(path)), job_id_(std::move(job_id)), task_(std::move(task)) {}
+      : path_(std::move(path)), fronts_word_(".front-" + job_id + "."), task_(std::move(task)) {}
   ~FolderSign() { take_down(); }
 
   // A thread does the work, so that a hung file system holds these up for only a moment.
@@ -31,9 +33,15 @@ class FolderSign {
   void take_down();
   // This one blocks. It removes the files of dead holders.
   bool is_up(bool counts_other_tasks);
-  // Tells this job's holders that all its ranks have ended, by a mark on their files. It blocks.
-  void mark_job_as_over() const;
-  bool is_job_over() const { return *is_job_over_; }
+  // For a folder whose files grow while all is well: whether one of this task has stopped, within
+  // `patience` of the first call. It blocks.
+  bool has_any_stopped(Duration patience);
+
+  // Before put_up(), for a holder that stands in for the front. Its file begins with a byte for
+  // each keeper, which that keeper sets once it has no ranks and will have none.
+  void stand_for_front(std::size_t keepers);
+  bool has_left(std::size_t keeper) const { return marks_ && (*marks_)[keeper]; }
+  void mark_as_left(std::size_t keeper) const;  // it finds that file, and blocks
 
  private:
   struct Sighting {
@@ -41,16 +49,21 @@ class FolderSign {
     Time since{};
   };
 
+  // False if there is no folder.
+  bool visit_files(FunctionRef<void(int folder, const std::string& name)> visit) const;
   bool is_held(int folder, const std::string& name);
+  void note_files_of_task();
+  void forget_those_that_grow();
 
   const std::string path_;
-  const std::string job_id_;
+  const std::string fronts_word_;  // in the name of that file
   const std::string task_;
-  const std::shared_ptr<std::atomic<bool>> is_job_over_ = std::make_shared<std::atomic<bool>>();
+  std::shared_ptr<std::vector<std::atomic<bool>>> marks_;
   std::optional<std::promise<void>> end_;
   std::thread holder_;
   std::future<void> is_down_;
   std::map<std::string, Sighting> sightings_;
+  Time first_look_at_ = kNever;
 };
 
 }  // namespace sluice::launch

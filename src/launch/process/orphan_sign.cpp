@@ -41,6 +41,11 @@ std::string program_of(const RunOptions& options) {
 
 std::size_t hash_of(const std::string& text) { return std::hash<std::string>()(text); }
 
+std::string hidden_folder(const RunOptions& options, const char* kind) {
+  return fmt::format("{}/.sluice-{}-{}-{:x}", folder_of(options), kind, getuid(),
+                     hash_of(program_of(options)));
+}
+
 std::string task_of(const RunOptions& options) {
   const char* const index = std::getenv("SLURM_ARRAY_TASK_ID");
   std::string words = index ? index : "";
@@ -95,11 +100,12 @@ void wait_for_orphans(const RunOptions& options) {
 OrphanSign::OrphanSign(const RunOptions& options)
     : name_(fmt::format("sluice-orphans/{}/{:x}", getuid(),
                         hash_of(folder_of(options) + "\n" + program_of(options)))),
-      in_folder_(fmt::format("{}/.sluice-orphans-{}-{:x}", folder_of(options), getuid(),
-                             hash_of(program_of(options))),
-                 options.job_id, task_of(options)),
+      in_folder_(hidden_folder(options, "orphans"), options.job_id, task_of(options)),
+      pulse_(hidden_folder(options, "fronts"), options.job_id, task_of(options)),
       other_tasks_count_until_(os::now() + longest_wait_for_orphans(options) -
-                               10 * kPulseInterval) {}
+                               10 * kPulseInterval) {
+  pulse_.stand_for_front(0);
+}
 
 void OrphanSign::put_up() {
   in_folder_.put_up();
@@ -120,7 +126,8 @@ void OrphanSign::take_down() {
 bool OrphanSign::is_up_in_the_folder() {
   const Time began = os::now();
   if (began < stays_up_until_) return true;
-  if (!in_folder_.is_up(began < other_tasks_count_until_)) return false;
+  const bool has_sign = in_folder_.is_up(began < other_tasks_count_until_);
+  if (!pulse_.has_any_stopped(lease_term({}) + kLeaseSlack) && !has_sign) return false;
   stays_up_until_ = os::now() + std::clamp<Duration>(10 * (os::now() - began), kHeartbeatInterval,
                                                      5 * kPulseInterval);
   return true;

@@ -1,6 +1,10 @@
 // When `sluice run` is killed, its ranks still get their error and their grace. A rerun would write
 // the same files meanwhile. So whoever is left with those ranks puts up a sign, on their host and
 // in their folder. Ranks of the same program in the same folder do not start while it is up.
+//
+// A front whose host loses power leaves nobody to do that for a frozen host. So the sweeper of one
+// that grants leases keeps a pulse in the folder. One that has stopped counts as a sign for the
+// same command, for the term of a lease.
 #pragma once
 
 #include <string>
@@ -28,8 +32,12 @@ class OrphanSign {
 
   void put_up();
   void take_down();
-  void mark_job_as_over() const { in_folder_.mark_job_as_over(); }
-  bool is_job_over() const { return in_folder_.is_job_over(); }
+  // For a front's sweeper, and for the keepers that it answers for; see FolderSign.
+  void start_pulse() { pulse_.put_up(); }
+  void stop_pulse() { pulse_.take_down(); }
+  void stand_for_front(std::size_t keepers) { in_folder_.stand_for_front(keepers); }
+  bool has_left(std::size_t keeper) const { return in_folder_.has_left(keeper); }
+  void mark_as_left(std::size_t keeper) const { in_folder_.mark_as_left(keeper); }
   // One of another user's does not count. The second may wait for a file server.
   bool is_up_on_this_host() const;
   bool is_up_in_the_folder();
@@ -38,6 +46,7 @@ class OrphanSign {
   std::string name_;
   os::FileDescriptor socket_;
   FolderSign in_folder_;
+  FolderSign pulse_;
   // Other arguments may mean a rerun too, but a job that runs on must not fail a whole sweep.
   Time other_tasks_count_until_;
   Time stays_up_until_{};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
@@ -64,8 +65,11 @@ std::vector<pid_t> processes_of_ranks() {
 
 }  // namespace
 
-RankSessions::RankSessions(const RunOptions& options, const std::string& name)
-    : groups_(options.job.shape.ranks), orphan_sign_(options) {
+RankSessions::RankSessions(const RunOptions& options, const std::string& name, bool keeps_pulse)
+    : groups_(options.job.shape.ranks),
+      lease_ends_(options.keepers()),
+      keeps_pulse_(keeps_pulse),
+      orphan_sign_(options) {
   const Duration grace = options.grace;
   birthmark_of_ranks();
   const os::FileDescriptor socket =
@@ -84,13 +88,21 @@ void RankSessions::become_sweeper(int lifeline, int name, Duration grace) {
   dup2(lifeline, STDIN_FILENO);
   close(STDOUT_FILENO);
   os::close_from(dup2(name, STDERR_FILENO) < 0 ? STDERR_FILENO : STDERR_FILENO + 1);
+  if (keeps_pulse_) orphan_sign_.start_pulse();
   Time swept_for = kNever;
   while (!os::wait_for_input(STDIN_FILENO, os::now() + std::chrono::seconds(1))) {
     const Time now = os::now();
     const Time deadline = deadline_[0];
     if (now >= deadline && std::exchange(swept_for, deadline) != deadline) kill_all();
   }
-  if (answers_for_other_hosts()) orphan_sign_.put_up();  // the search below may be slow
+  if (char dismissal = 0; read(STDIN_FILENO, &dismissal, 1) == 1) {
+    orphan_sign_.stop_pulse();
+    _exit(0);
+  }
+  if (answers_for_other_hosts()) {
+    orphan_sign_.stand_for_front(lease_ends_.size());
+    orphan_sign_.put_up();  // the search below may be slow
+  }
   const Time deadline = std::min(deadline_[0].load(), os::now() + kTimeToNotice + grace);
   if (os::now() < deadline) {
     signal_all(SIGCONT);
@@ -98,12 +110,17 @@ void RankSessions::become_sweeper(int lifeline, int name, Duration grace) {
   }
   kill_all();
   for (; answers_for_other_hosts(); std::this_thread::sleep_for(kLookEvery)) orphan_sign_.put_up();
+  orphan_sign_.stop_pulse();
   orphan_sign_.take_down();
   _exit(0);
 }
 
 bool RankSessions::answers_for_other_hosts() const {
-  return os::now() < other_hosts_end_[0].load() && !orphan_sign_.is_job_over();
+  const Time now = os::now();
+  for (std::size_t keeper = 0; keeper < lease_ends_.size(); ++keeper) {
+    if (now < lease_ends_[keeper].load() && !orphan_sign_.has_left(keeper)) return true;
+  }
+  return false;
 }
 
 void RankSessions::wait_for_ranks(Time deadline) {
@@ -217,7 +234,15 @@ void RankSessions::tie(const os::FileDescriptor& tether, pid_t owner) {
 }
 
 void RankSessions::dismiss_sweeper() const {
-  if (!answers_for_other_hosts()) dismiss_child(sweeper_);
+  if (answers_for_other_hosts()) return;
+  if (!keeps_pulse_) return dismiss_child(sweeper_);
+  // It has a file to remove, and a hung file system may keep it even from dying.
+  std::ignore = write(lifeline_.get(), "", 1);
+  const Time limit = os::now() + std::chrono::seconds(3);
+  while (waitpid(sweeper_, nullptr, WNOHANG) == 0) {
+    if (os::now() >= limit) return static_cast<void>(kill(sweeper_, SIGKILL));
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
 }
 
 }  // namespace sluice::launch

@@ -24,7 +24,8 @@ namespace sluice::launch {
 class RankSessions {
  public:
   // A sweeper may have a name. This then first waits for an earlier one of that name to finish.
-  RankSessions(const RunOptions& options, const std::string& name = "");
+  // For its pulse, see OrphanSign.
+  RankSessions(const RunOptions& options, const std::string& name = "", bool keeps_pulse = false);
 
   // For the parent of these ranks, or an ancestor. From now on Ctrl-Z stops them along with it, and
   // Ctrl-\ ends them. The calls below are about these ranks alone.
@@ -43,9 +44,9 @@ class RankSessions {
   void kill_all();
   // From then on the sweeper kills every rank, unless a later call comes first.
   void kill_all_at(Time deadline) { deadline_[0] = deadline; }
-  // Ranks on other hosts may run until then, and a frozen host puts up no OrphanSign. So if we end
+  // That keeper's ranks may run until then, and a frozen host puts up no OrphanSign. So if we end
   // sooner, the sweeper stays and holds one for them.
-  void answer_for_other_hosts_until(Time end) { other_hosts_end_[0] = end; }
+  void answer_for(std::size_t keeper, Time end) { lease_ends_[keeper] = end; }
   // The kernel kills `owner`, even a stopped one, when the fuse of this pipe blows, if the rank has
   // inherited such a tether. A group is given as -id. Without a pipe there are no tethers.
   void tether_ranks_to(os::FileDescriptor fuses_pipe) { fuses_pipe_ = std::move(fuses_pipe); }
@@ -75,7 +76,8 @@ class RankSessions {
   SharedArray<Group> groups_;  // by rank
   std::span<Group> own_ = groups_;
   SharedArray<std::atomic<Time>> deadline_{1};
-  SharedArray<std::atomic<Time>> other_hosts_end_{1};
+  SharedArray<std::atomic<Time>> lease_ends_;  // by keeper
+  const bool keeps_pulse_;
   OrphanSign orphan_sign_;
   os::FileDescriptor lifeline_;
   os::FileDescriptor fuses_pipe_;

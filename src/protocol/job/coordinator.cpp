@@ -13,8 +13,6 @@ namespace {
 
 // A keeper that was heard this recently is taken to be there.
 constexpr Duration kFresh = 5 * kPulseInterval;
-// For a keeper to kill its ranks once its lease has run out.
-constexpr Duration kLeaseSlack = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -155,14 +153,10 @@ Time Coordinator::ranks_are_gone_at(const Keeper& keeper) const {
   return keeper.heard_at + lease_term(config_.silence_limit) + kLeaseSlack;
 }
 
-Time Coordinator::end_of_open_leases() const {
-  Time end{};
-  if (config_.restarts == 0 || config_.silence_limit.chosen == SilenceLimit::kOff) return end;
-  for (const Keeper& keeper : keepers_) {
-    if (keeper.state == State::kBusy && !keeper.why_gone)
-      end = std::max(end, ranks_are_gone_at(keeper));
-  }
-  return end;
+Time Coordinator::end_of_open_lease(KeeperId id) const {
+  if (config_.restarts == 0 || config_.silence_limit.chosen == SilenceLimit::kOff) return {};
+  const Keeper& keeper = keepers_.at(id);
+  return keeper.state == State::kBusy && !keeper.why_gone ? ranks_are_gone_at(keeper) : Time{};
 }
 
 void Coordinator::fail_for_good(const JobFailure& failure) {
@@ -291,6 +285,10 @@ void Coordinator::judge_silences(Time now) {
           Blame::on_machine(machine)));
     }
     if (awaits_leases && now <= ranks_are_gone_at(keeper)) continue;
+    // Exit code 75 asks for a rerun, which may begin at once, and without the sign of our sweeper.
+    if (outcome_.exit_code == kExitLostMachine && own_stop_requests_ == StopRequests{} &&
+        now <= end_of_open_lease(roster_[machine]))
+      continue;
     may_restart_ = may_restart();  // since its ranks may still run
     keeper.machine.reset();
     note_loss(machine);

@@ -90,8 +90,8 @@ class Coordinator {
   const std::vector<Loss>& losses() const { return losses_; }
   bool is_any_out_of_reach(Time now) const;
   bool may_all_have_died(Time now) const;  // by their silence
-  // When the leases end of all ranks that are not known to be gone. Past if there is no such lease.
-  Time end_of_open_leases() const;
+  // Past if its ranks are known to be gone, or have no lease.
+  Time end_of_open_lease(KeeperId keeper) const;
   bool is_over() const { return is_over_; }
   const Outcome& outcome() const { return outcome_; }  // of the latest attempt, so far
 

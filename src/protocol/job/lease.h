@@ -19,6 +19,9 @@ constexpr Duration lease_term(SilenceLimit limit) {
   return limit.deadline() + std::chrono::seconds(10);
 }
 
+// For a keeper to kill its ranks once its lease has run out.
+inline constexpr Duration kLeaseSlack = std::chrono::seconds(5);
+
 // If the keeper and its sweeper are killed, ranks still end within the term with this for a grace.
 inline constexpr Duration kLongestGraceWithoutKeeper = std::chrono::seconds(20);
 

@@ -70,7 +70,7 @@ void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
   }
   peer.standing = other;
   peer.heard_at = now;
-  peer.is_gone = false;
+  peer.is_gone = peer.is_line_closed = false;
   own_.longest_grace_ns = std::max(own_.longest_grace_ns, other.longest_grace_ns);
   // Taken only once, or the fastest clock would push all others ahead.
   if (other.age_ns > 0 && job_began_at_ == kNever) job_began_at_ = now - Duration(other.age_ns);
@@ -131,6 +131,17 @@ Time Regrouping::lease_end(Time now) const {
       own_.news == News::kJobsEnd && own_.outcome.kind != Outcome::Kind::kFailed;
   if (has_finished || plan_.attempt == config_.restarts) return if_we_are_stopped;
   return std::min(if_we_are_stopped, std::max(backed_at_, accepted_at_) + term_for(config_.grace));
+}
+
+Time Regrouping::end_of_unattended_lease(KeeperId keeper, Time now) const {
+  const Peer& peer = peers_.at(keeper);
+  const bool has_finished =
+      own_.news == News::kJobsEnd && own_.outcome.kind != Outcome::Kind::kFailed;
+  if (!peer.standing || peer.standing->phase == Phase::kWaiting || peer.is_gone ||
+      peer.is_line_closed || has_finished || config_.silence_limit.chosen == SilenceLimit::kOff)
+    return {};
+  if (hears(keeper, now) && peer.standing->news >= own_.news) return {};
+  return peer.heard_at + lease_term(config_.silence_limit) + kLeaseSlack;
 }
 
 void Regrouping::take_news(News news, const Outcome& outcome, Time now) {

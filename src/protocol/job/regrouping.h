@@ -101,6 +101,8 @@ class Regrouping {
   void on_heard(const Standing& other, const Plan* plan, Time now);
   // It is not just out of reach, until it is heard again.
   void on_gone(KeeperId keeper) { peers_.at(keeper).is_gone = true; }
+  // Its process has closed a connection or is not there, so its host is not frozen.
+  void on_line_closed(KeeperId keeper) { peers_.at(keeper).is_line_closed = true; }
   // Of our own attempt. After the second, no process of it is left here.
   void on_failure(const JobFailure& failure, Time now);
   void on_ended(const Outcome& outcome, Time now);
@@ -117,6 +119,8 @@ class Regrouping {
   const Standing& standing() const { return own_; }
   Standing standing_for(KeeperId receiver, Time now) const;
   Time lease_end(Time now) const;  // of the ranks that run here
+  // Past, unless its ranks may be frozen, with nobody there to tell of them.
+  Time end_of_unattended_lease(KeeperId keeper, Time now) const;
   const Plan& plan() const { return plan_; }
   bool is_plan_sound() const {
     return own_.have_all_accepted && own_.news == Standing::News::kNone;
@@ -136,6 +140,7 @@ class Regrouping {
     Time away_at = Time::min();   // when it had last been silent for the silence limit
     Time away_from{};
     bool is_gone = false;
+    bool is_line_closed = false;
     Time ran_at = Time::min();  // its ranks, at this time or later
   };
 

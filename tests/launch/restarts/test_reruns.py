@@ -8,6 +8,7 @@ import network
 import processes
 import ssh_hosts
 from harness import LaunchTest, subject, wait_until
+from job_test import SLUICE
 from open_bug import open_bug
 
 JOB = ("-n", 1, "--restarts", 1, subject(), "until", "never")
@@ -25,12 +26,12 @@ class OverSsh(ssh_hosts.SshTest):
         self.kill_what_is_left()
         super().tearDown()
 
-    def start_old_job(self):
-        old = self.start("--hosts", network.address(0), *JOB)
+    def start_old_job(self, job=JOB):
+        old = self.start("--hosts", network.address(0), *job)
         return old, old.wait_ready(1)[0][0]
 
-    def assert_rerun_outwaits(self, rank):
-        new = self.start("--hosts", network.address(1), *JOB)
+    def assert_rerun_outwaits(self, rank, job=JOB):
+        new = self.start("--hosts", network.address(1), *job)
         processes.wait_until(lambda: new.out or new.process.poll(), 120, "the rerun")
         new.wait_ready(1)
         self.assertFalse(is_alive(rank), OVERLAP)
@@ -74,13 +75,87 @@ class OverSsh(ssh_hosts.SshTest):
         old.process.wait()
         self.assert_rerun_outwaits(rank)
 
-    @open_bug("rerun-meets-ranks-that-nobody-tells-of", OVERLAP)
     def test_the_host_is_frozen_and_the_fronts_host_loses_power(self):
-        _, rank = self.start_old_job()
+        self.lose_front_beside_a_frozen_host(JOB)
+        (self.directory / "never").touch()
+        self.assertEqual((self.runs[-1].code, list(self.directory.glob(".sluice*"))), (0, []))
+
+    @open_bug("rerun-meets-ranks-that-nobody-tells-of", OVERLAP)
+    def test_the_same_without_restarts(self):
+        self.lose_front_beside_a_frozen_host(("-n", 1, subject(), "until", "never"))
+
+    def test_the_same_line_starts_beside_a_sound_job_whose_front_is_on_another_host(self):
+        old, _ = self.start_old_job()
+        [pulse] = wait_until(lambda: list(self.directory.glob(".sluice-fronts-*/*")), "the pulse")
+        stranger = pulse.with_name("another-boot." + pulse.name.partition(".")[2])
+        stranger.hardlink_to(pulse)
+        new = self.start("--hosts", network.address(1), *JOB)
+        new.wait_ready(1)
+        self.assertTrue(stranger.exists(), "it has been taken for dead")
+        stranger.unlink()
+        (self.directory / "never").touch()
+        self.assertEqual((old.code, new.code, list(self.directory.glob(".sluice*"))), (0, 0, []))
+
+    def test_nothing_is_held_back_once_the_ranks_of_a_killed_front_have_failed(self):
+        for program in (subject(), "stubborn"), ("--no-mpi", "sh", "-c", "trap '' TERM; "
+                                                 "echo ready 0 $$ $PPID; exec sleep 1000"):
+            old = self.start("--hosts", network.address(0), "-n", 1, "--restarts", 1,
+                             "--grace", 600, *program)
+            rank = old.wait_ready(1)[0][0]
+            old.process.terminate()
+            wait_until(lambda old=old: "SIGTERM" in old.err, "the grace")
+            old.process.kill()
+            wait_until(lambda: list(self.directory.glob(".sluice-orphans-*/*")), "the sign")
+            processes.send_signal([rank], signal.SIGKILL)
+            wait_until(lambda: not self.processes(), "the sweeper to leave")
+            self.assertEqual(list(self.directory.glob(".sluice*")), [])
+
+    def test_a_host_that_has_finished_does_not_speak_for_one_that_is_frozen(self):
+        script = '"$0" sum; [ $PMI_RANK = 0 ] || { sleep 1000 & echo left $!; }'
+        hosts = ",".join(map(network.address, range(2)))
+        old = self.start("--hosts", hosts, "-n", 2, "--restarts", 1, "sh", "-c", script, subject())
+        [line] = wait_until(lambda: old.lines("left "), "the ranks' end")
+        wait_until(lambda: "sluice-agent" not in self.processes_on(0).values(), "machine 0's end")
+        self.freeze(1)
+        old.process.kill()
+        old.process.wait()
+        new = self.start("--hosts", network.address(0), "-n", 1, "sh", "-c", "echo new")
+        self.assertEqual(new.process.wait(120), 0, new.err)
+        self.assertFalse(is_alive(processes.Pid(line.split()[1])), OVERLAP)
+
+    def lose_front_beside_a_frozen_host(self, job):
+        _, rank = self.start_old_job(job)
+        time.sleep(1)  # for the front's sweeper to start its pulse
         here = set(self.processes()) - self.freeze(0)
         for number in signal.SIGSTOP, signal.SIGKILL:
             processes.send_signal(here, number)
-        self.assert_rerun_outwaits(rank)
+        self.assert_rerun_outwaits(rank, job)
+
+
+class FrozenUnderJoin(ssh_hosts.HostsTest):
+    def tearDown(self):
+        self.kill_what_is_left()
+        super().tearDown()
+
+    def rerun_after_freezing(self, host):
+        job = ("-n", 2, "--restarts", 1, "--grace", 0, subject(), "until", "never")
+        old = [self.start_node(each, 2, 7000, *job, host=network.address(0),
+                               under=self.network.on(each)) for each in range(2)]
+        ranks = [run.wait_ready(1)[each][0] for each, run in enumerate(old)]
+        time.sleep(2)  # they tell each other once a second that they run
+        self.freeze(host)
+        old[1 - host].process.send_signal(signal.SIGINT)
+        self.assertNotEqual(old[1 - host].code, 0)
+        new = self.start_command(*self.network.on(2), SLUICE, "run", "-n", 1, *job[-3:])
+        processes.wait_until(lambda: new.out or new.process.poll(), 120, "the rerun")
+        new.wait_ready(1)
+        self.assertFalse(is_alive(ranks[host]), OVERLAP)
+
+    def test_machine_0_is_frozen_and_the_other_is_interrupted(self):
+        self.rerun_after_freezing(0)
+
+    def test_machine_1_is_frozen_and_the_other_is_interrupted(self):
+        self.rerun_after_freezing(1)
 
 
 class UnderJoin(LaunchTest):

@@ -100,6 +100,27 @@ TEST(Coordinator, WaitsOutTheLeaseOfALastAttemptThatCannotBeTold) {
   EXPECT_EQ(front.outcome().exit_code, kExitLostMachine);
 }
 
+TEST(Coordinator, WaitsOutTheLeaseOfAMachineThatIsLostInTheLastAttempt) {
+  QuietPort port;
+  Coordinator front({.machines = 2, .restarts = 1, .silence_limit = {}}, port, Time{});
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    for (const KeeperId keeper : {0, 1}) front.on_ready(keeper);
+    front.advance(Time{});
+    const Blame blame = attempt == 0 ? Blame::on_rank() : Blame::on_machine(1);
+    front.on_ended(0, Outcome::of({.cause = "lost", .blame = blame}));
+    if (attempt == 0) front.on_ended(1, Outcome::of({.cause = "lost", .blame = blame}));
+  }
+  ASSERT_EQ(front.attempts(), 2);
+  Time now{};
+  for (; !front.is_over(); now += kPulseInterval) {
+    front.on_heard(0, now);
+    front.advance(now);
+  }
+  EXPECT_GT(now - Time{}, lease_term({}));
+  EXPECT_LT(now - Time{}, lease_term({}) + 2 * kLeaseSlack);
+  EXPECT_EQ(front.outcome().exit_code, kExitLostMachine);
+}
+
 // LAUNCH_SEEDS asks for more.
 TEST(SimulatedLaunch, KeepsItsPromisesUnderRandomFaults) {
   const char* const asked = std::getenv("LAUNCH_SEEDS");
