@@ -4,6 +4,7 @@
 #include <sodium.h>
 
 #include <csignal>
+#include <thread>
 
 #include "launch/front/front.h"
 #include "launch/join/join.h"
@@ -137,6 +138,25 @@ std::unique_ptr<JoinHost> open_port_for_status(const RunOptions& options, os::Ev
   return nullptr;
 }
 
+// The agent of an earlier job may have it, for as long as we would wait for its ranks anyway.
+void wait_for_metrics_port(const RunOptions& options) {
+  const OrphanSign sign(options);
+  const Time began = os::now();
+  for (bool has_said_so = false;; std::this_thread::sleep_for(kHeartbeatInterval)) {
+    const bool is_up = sign.is_up_on_this_host();
+    try {
+      listen_for_metrics(*options.metrics);
+      return;
+    } catch (const LaunchError&) {
+      // The sign takes a moment to go up.
+      const Duration patience = is_up ? longest_wait_for_orphans(options) : 2 * kPulseInterval;
+      if (os::now() > began + patience) return;  // the check that follows gives the cause
+    }
+    if (is_up && !std::exchange(has_said_so, true))
+      dprintf(STDERR_FILENO, "sluice: %s\n", kWaitsForOrphans);
+  }
+}
+
 void prepare_process() {
   // Were a standard stream closed, a socket of ours would take its number. Writing to a closed
   // output must still fail, but `2>&-` is a common way to ask for silence.
@@ -175,6 +195,8 @@ AgentSetup only_machine(const RunOptions& options) {
 
 void run_job(RunOptions options) {
   prepare_process();
+  if (is_machine_zero(options) && options.metrics && starts_ranks_here(options))
+    wait_for_metrics_port(options);
   if (is_machine_zero(options)) check_report_and_metrics(options);
   std::vector<Program> programs;
   if (starts_ranks_here(options)) programs = find_programs(options);
