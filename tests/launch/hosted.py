@@ -69,6 +69,19 @@ class Running(Hosted):
         self.assert_succeeds(run)
         self.assertEqual(len(run.lines("checkpoint ")), 4)
 
+    def test_a_checkpoint_at_the_time_limit_gives_124(self):
+        run = self.job("abab", "checkpoint", SLUICE_TIME_LIMIT="5", SLUICE_GRACE="60",
+                       SLUICE_REPORT="report.json")
+        self.assert_one_line(run, "time-limit")
+        self.assertEqual((run.code, self.report()["exit_code"]), (124, 124))
+        self.assertEqual(len(run.lines("checkpoint ")), 4)
+
+    def test_the_time_limit_ends_ranks_that_do_not_heed_it(self):
+        for way in "--default-signal=TERM", "--block-signal=TERM":
+            run = self.job("aa", "until", "never", options=("env", way),
+                           SLUICE_TIME_LIMIT="1", SLUICE_GRACE="1")
+            self.assert_one_line(run, "time-limit")
+
     def test_small_messages_go_on_lanes(self):
         self.assert_succeeds(self.job("ab", "barriers", SLUICE_REPORT="report.json"))
         self.assertGreater(self.report()["lane_packets"], 0)

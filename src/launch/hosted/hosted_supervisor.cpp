@@ -10,6 +10,7 @@
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/fatal_line.h"
+#include "pmi/meeting.h"
 #include "protocol/common/liveness.h"
 
 namespace sluice::launch {
@@ -69,12 +70,14 @@ void HostedSupervisor::run() {
   // A rank's heartbeat counts only once it has joined.
   Time joined_by = os::now() + options_.job.silence_limit.with_slack();
   do {
-    agent_.turn(std::min({joined_by, countdown_.deadline(), launcher_watch_.look()}));
+    agent_.turn(std::min({joined_by, countdown_.deadline(), launcher_watch_.look(),
+                          shutdown_watch_.deadline(), out_of_time_at_}));
     if (joined_by != kNever && os::now() >= joined_by) {
       agent_.expect_ranks_to_have_joined();
       joined_by = kNever;
     }
     status_service_.turn();
+    keep_time_limit();
     if (agent_.machine().awaits_only_release() && shutdown_watch_.close_account()) report_success();
     notice_failure();
   } while (!is_over());
@@ -95,13 +98,35 @@ void HostedSupervisor::run() {
   Errands parting;
   if (is_success) parting.add([this] { exit_guard_.on_success(); });
   wait_for(parting, kNever);
-  ranks_.say_farewell(shutdown.has_value());
+  ranks_.say_farewell(!shutdown                               ? pmi::kFarewell
+                      : shutdown->exit_code == kExitTimeLimit ? pmi::kFarewellAtTimeLimit
+                                                              : pmi::kFarewellInShutdown);
   // An abort would cut a core dump short, and only the crashed rank's machine knows when that ends.
   const bool may_dump_elsewhere = failure && failure->blame == Blame::on_rank() &&
                                   failure->declared_by != self_ &&
                                   failure->exit_code > os::exit_code_for_signal(0) &&
                                   failure->exit_code != os::exit_code_for_signal(SIGKILL);
   if (!is_success) exit_guard_.see_failure_through(may_dump_elsewhere);
+}
+
+// The launcher may kill us as soon as a rank dies, so the cause is given before that.
+void HostedSupervisor::keep_time_limit() {
+  Machine& machine = agent_.machine();
+  const auto fail = [&] {
+    machine.fail(time_limit_failure(*options_.time_limit).cause, kExitTimeLimit, os::now());
+    agent_.turn(Time{});
+    notice_failure();
+  };
+  if (shutdown_watch_.has_reached_time_limit()) {
+    if (ranks_.would_sigterm_kill_any()) fail();
+    ranks_.signal_the_rest(SIGTERM);
+    out_of_time_at_ = os::now() + options_.grace;
+  }
+  if (out_of_time_at_ == kNever || os::now() < out_of_time_at_) return;
+  out_of_time_at_ = kNever;
+  if (machine.has_ended() || machine.awaits_only_release()) return;
+  fail();
+  countdown_.kill_within({});
 }
 
 // No machine's ranks return from MPI_Finalize before the report is there.
@@ -183,7 +208,8 @@ std::optional<bool> HostedSupervisor::must_stand_in(const JobFailure& failure) {
 
 bool HostedSupervisor::is_over() {
   if (agent_.machine().failure() && !failed_) return false;
-  if (countdown_.advance([this] { ranks_.kill_the_rest(); })) return !agent_.machine().owes_news();
+  if (countdown_.advance([this] { ranks_.signal_the_rest(SIGKILL); }))
+    return !agent_.machine().owes_news();
   return ranks_.all_have_left() && os::now() >= stay_until_ &&
          agent_.machine().exit_code().has_value();
 }

@@ -29,6 +29,7 @@ class HostedSupervisor {
   void run();
 
  private:
+  void keep_time_limit();
   void report_success();
   void announce_before_telling();
   void notice_failure();
@@ -50,13 +51,14 @@ class HostedSupervisor {
   Agent agent_;
   StatusService status_service_;
   LauncherWatch launcher_watch_{agent_.machine(), exit_guard_.launchers_process()};
-  ShutdownWatch shutdown_watch_{agent_.machine(), loop_};
+  ShutdownWatch shutdown_watch_{agent_.machine(), loop_, options_.time_limit};
   Errands lines_to_say_;
   std::optional<std::string> report_trouble_;  // belongs to the errand while that runs
   Errands reporting_;
   bool report_has_failed_ = false;
   bool failed_ = false;
   Time other_speaker_heard_by_ = kNever;
+  Time out_of_time_at_ = kNever;  // the end of the grace after the time limit
   Time stay_until_{};
   Countdown countdown_;
 };

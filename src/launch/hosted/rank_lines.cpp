@@ -92,19 +92,25 @@ void RankLines::welcome(std::vector<int> descriptors, os::EventLoop& loop,
   }
 }
 
-void RankLines::kill_the_rest() const {
+bool RankLines::would_sigterm_kill_any() const {
+  return std::ranges::any_of(lines_, [](const auto& each) {
+    const Line& line = each.second;
+    return !line.has_left && line.pid != 0 && !os::state_of(line.pid).expects_sigterm;
+  });
+}
+
+void RankLines::signal_the_rest(int signal) const {
   for (const auto& [rank, line] : lines_) {
     if (line.has_left || line.pid == 0 || os::is_dumping_core(line.pid)) continue;
     if (line.process) {
-      syscall(os::kPidfdSendSignal, line.process.get(), SIGKILL, nullptr, 0);
+      syscall(os::kPidfdSendSignal, line.process.get(), signal, nullptr, 0);
     } else {
-      kill(line.pid, SIGKILL);  // before Linux 5.3
+      kill(line.pid, signal);  // before Linux 5.3
     }
   }
 }
 
-void RankLines::say_farewell(bool is_shutdown) const {
-  const char word = is_shutdown ? pmi::kFarewellInShutdown : pmi::kFarewell;
+void RankLines::say_farewell(char word) const {
   for (const auto& [rank, line] : lines_) {
     send(line.socket.get(), &word, 1, MSG_NOSIGNAL | MSG_DONTWAIT);
   }

@@ -36,8 +36,9 @@ class RankLines {
                const std::function<void(RankId, bool has_died)>& on_left);
 
   bool all_have_left() const { return left_ == count_; }
-  void kill_the_rest() const;  // apart from those that are writing a core dump
-  void say_farewell(bool is_shutdown) const;
+  bool would_sigterm_kill_any() const;
+  void signal_the_rest(int signal) const;  // apart from those that are writing a core dump
+  void say_farewell(char word) const;
 
  private:
   struct Line {

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/socket.h>
+#include <sysexits.h>
 
 #include <csignal>
 #include <thread>
@@ -21,11 +22,15 @@ std::optional<char> AgentLine::last_word() const {
 AgentLine::State AgentLine::state() const {
   const std::optional<char> word = last_word();
   if (!word) return State::kOpen;
-  return *word == pmi::kFarewell || *word == pmi::kFarewellInShutdown ? State::kFinished
-                                                                      : State::kBroken;
+  return *word == pmi::kFarewell || code_if_cut_short() != 0 ? State::kFinished : State::kBroken;
 }
 
-bool AgentLine::tells_of_shutdown() const { return last_word() == pmi::kFarewellInShutdown; }
+int AgentLine::code_if_cut_short() const {
+  constexpr int kAsTimeoutHasIt = 124;
+  const std::optional<char> word = last_word();
+  if (word == pmi::kFarewellAtTimeLimit) return kAsTimeoutHasIt;
+  return word == pmi::kFarewellInShutdown ? EX_TEMPFAIL : 0;
+}
 
 void AgentLine::kill_agent() const {
   // While the line is open, the pid is still the agent's own.

@@ -30,7 +30,8 @@ class AgentLine {
   void kill_agent() const;
   // Tells the agent that this rank is done, and waits a while for the agent to end too.
   State take_leave(Duration timeout) const;
-  bool tells_of_shutdown() const;  // after that
+  // After that: the exit code of a job that a shutdown or the time limit has cut short, or else 0.
+  int code_if_cut_short() const;
 
  private:
   // Nothing while the line is open, and 0 if it has broken.

@@ -2,7 +2,6 @@
 
 #include <dlfcn.h>
 #include <gnu/lib-names.h>
-#include <sysexits.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -19,14 +18,16 @@ namespace {
 
 std::atomic<const Attachment*> guarded = nullptr;
 std::atomic<bool> is_hosted = false;
-std::atomic<pid_t> shut_down = 0;  // this process, if a host's shutdown has cut its job short
+std::atomic<pid_t> cut_short =
+    0;  // this process, if a shutdown or the time limit has ended its job
+std::atomic<int> code_if_cut_short = 0;
 std::atomic<bool> has_corrected_quick_exit = false;
 
 // A signal handler may call it, and so may a forked child.
 int corrected(int code) {
   if (code % 256 != 0) return code;
   if (has_printed_to_a_dead_filter()) return os::exit_code_for_signal(SIGPIPE);
-  if (shut_down.load() == getpid()) return EX_TEMPFAIL;
+  if (cut_short.load() == getpid()) return code_if_cut_short.load();
   const Attachment* const attachment = guarded.load();
   if (!attachment || attachment->board().pid.load() != getpid()) return code;
   const bool is_too_early = attachment->board().phase.load() == shm::RankPhase::kJoined;
@@ -114,7 +115,10 @@ ExitCodeGuard::ExitCodeGuard(const Attachment& attachment) {
 
 ExitCodeGuard::~ExitCodeGuard() {
   const Attachment* const attachment = guarded.exchange(nullptr);
-  if (attachment && attachment->agent_line()->tells_of_shutdown()) shut_down.store(getpid());
+  if (const int code = attachment ? attachment->agent_line()->code_if_cut_short() : 0) {
+    code_if_cut_short.store(code);
+    cut_short.store(getpid());
+  }
   // It runs as soon as the handler that has called MPI_Finalize returns.
   if (has_corrected_quick_exit.load()) on_quick_exit(take_back_correction_of_quick_exit);
 }
