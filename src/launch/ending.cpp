@@ -61,6 +61,7 @@ NodeId announcer_of(const JobFailure& failure, const JobSettings& job) {
 Report report_on(const RunOptions& options, const Outcome& outcome, Duration elapsed) {
   Report report{.job = options.job,
                 .job_name = options.job_name,
+                .world_ranks = options.world_ranks,
                 .elapsed = elapsed,
                 .exit_code = shell_exit_code(outcome.exit_code)};
   if (outcome.kind != Outcome::Kind::kFinished)

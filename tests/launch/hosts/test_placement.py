@@ -53,6 +53,12 @@ class OverSsh(ssh_hosts.SshTest):
             self.start("-n", 3, "--hosts", f"{A},{B},{A}", *TELL), "host0", "host1", "host0"
         )
 
+    def test_the_report_names_the_ranks_of_a_host_that_is_named_again(self):
+        line = ("-n", 4, "--hosts", f"{A},{B},{A},{B}", "--pool", "64K", "--report", "report")
+        self.assert_succeeds(self.start(*line, subject(), "overflow"))
+        hosts = {each["rank"]: each["host"] for each in self.report()["heaviest_senders"]}
+        self.assertEqual([hosts.get(rank) for rank in (1, 2, 3)], [B, A, B])
+
     def test_ppn_counts_a_host_that_is_named_again_once(self):
         line = (MPIEXEC, "-ppn", 2, "-hosts", f"{A},{B},{A},{B}")
         self.assert_places(self.start_command(*line, *TELL), "host0", "host0", "host1", "host1")
