@@ -6,6 +6,7 @@
 
 **Cause.** Without keepers the machines have only their links, on which the first failure is the last word.
 
-**Still open.** No fix has been tried. The agents would have to go on talking after a failure.
+**Still open.** No fix has been tried. The agents would have to go on talking after a failure, or hold back the abort of every program that handles SIGTERM for 2 s.
+Either changes how all failures spread, for the sake of one exit code that is an error both ways.
 
 **Test.** `test_without_restarts_such_a_shutdown_gives_75` in `tests/launch/signals/test_aborts_in_a_shutdown.py` is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `test_the_next_job_waits_for_the_checkpoint_of_a_killed_fronts_ranks` in `tests/launch/under_slurm/test_slurm_orphaned_step.py`.
 
-**Cost.** That hang is back.
+**Cost.** That hang came back, until it got another fix.

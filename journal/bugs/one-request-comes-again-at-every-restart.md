@@ -6,8 +6,13 @@
 
 **Cause.** It stayed owed to the ranks that ignored it.
 
-**Fix.** A program that has ignored it at 25 looks in a row gets it. Doing so at once would drop the request of a program that ignores it only while it loads.
+**What failed on the way.** The first fix sent the signal to a program that had ignored it at 25 looks in a row, or 7 s. That dropped the request of a program that ignores it during a longer load,
+and an attempt that was lost sooner still passed it on. No time can tell those two programs apart.
 
-**Test.** `test_it_is_not_kept_again_for_a_rank_that_ignores_it` in `tests/launch/restarts/test_kept_signals.py`.
+**Fix.** A program that ignores a kept signal is never sent it, and gets it whenever it sets a handler. The next attempt is owed it unless some rank of the job has had it and all the others ignore it.
+Each agent tells of the first taker at once, since its machine may be the one that is lost. A rank that has died stays owed; before, a look after the last rank's death could forget the signal.
 
-**Cost.** An attempt that is lost within those 7 s still passes the request on, so the first reproduction, whose attempts last 5 s, still gets it three times. A program that ignores the signal for 7 s after `MPI_Init` may miss an early one, as it would miss any that came then.
+**Test.** The classes `Ignoring...` in `tests/launch/restarts/test_kept_signals.py`.
+
+**Cost.** The entry in `/proc` of a rank that ignores a kept signal is read once a second. If an attempt is lost when only some ranks have finished loading and the others still ignore the signal, it counts as heeded,
+just as it does when the loss comes in the middle of the checkpoint.

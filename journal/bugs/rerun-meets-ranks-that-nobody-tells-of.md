@@ -7,7 +7,21 @@ By reading, nobody holds the sign for a frozen host under `--join` either, nor f
 
 **Cause.** The sign goes up only once somebody knows that ranks have lost their launcher.
 
-**Still open.** The sweeper's sign was the attempt, and it dies with the front's host. A sign that is up all the time would not help: a job whose hosts have just frozen looks, for some seconds, like one that runs,
-beside which the same line must be able to start, as in a sweep. Without a lease there is no time after which a frozen rank is harmless, so a sign would have to stay for good after every power loss.
+**Mended for jobs with `--restarts`.** Whoever could know of a lease now leaves word of it.
 
-**Test.** `test_the_host_is_frozen_and_the_fronts_host_loses_power` in `tests/launch/restarts/test_reruns.py` is expected to fail.
+- The sweeper of a front keeps a file growing in `.sluice-fronts-*`. A job with the same command that finds one standing still waits for 35 s, the term of a lease, and then removes it.
+  We had thought that a permanent sign could not tell a frozen job from a sound one, beside which the same line must start. It need not: it is the front that pulses, and while that lives it answers for its leases.
+  The front itself held the file at first. But a thread in a hung file system would have kept `sluice run` from exiting, so the sweeper does, for which nobody waits longer than 3 s.
+- Under `--join`, a machine that ends leaves its sweeper with the sign for any other that has fallen silent without closing its connection.
+
+**Still open** where there is no lease, or nobody is left to keep its term.
+
+- Without `--restarts`, or with `--silence-limit off`, ranks must outlive a front that is only out of reach. From the folder that looks just like a front without power. No time makes a frozen rank harmless,
+  so the sign would have to stay for good after every power loss, and no job could be run again. No fix is possible that keeps both promises.
+- Under `--join`, one host freezes and all the others are killed within 3 s, or lose power. A pulse or a sign for every machine would cover that. But a machine that is given its line again could not tell its own old one
+  from another job's, and would wait 35 s while the others give it up.
+- The pulse counts for 35 s even if the old job had a longer lease, and not for other arguments. Slurm kills sweepers with their batch scripts, so a longer wait would meet every requeued job, and any wait every job of a sweep.
+
+**Test.** In `tests/launch/restarts/test_reruns.py`, `test_the_host_is_frozen_and_the_fronts_host_loses_power` and `FrozenUnderJoin` pass. `test_the_same_without_restarts` is expected to fail.
+
+**Cost.** A job with `--restarts` over ssh or in an allocation has a hidden folder in its working directory, and one `ftruncate` a second. If its sweeper is killed, the same command then starts 35 s late, once.

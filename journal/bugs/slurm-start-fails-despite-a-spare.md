@@ -6,6 +6,9 @@
 
 **Cause.** All keepers are one step, which fails as a whole. Each new try asks for the same nodes.
 
-**Still open.** If srun's exit code says that it has missed a node, `sluice run` now exits with 75, so that a script can requeue the job. Leaving the node out has not been tried; srun names it only in the text of its messages.
+**Fix.** A node that srun still misses after 20 s of tries is left out of the next step, as if Slurm had given it up. If too few are left, `sluice run` exits with 75, so that a script can requeue the job.
+srun names the node only in the text of a message. So a name counts only if the allocation has it, and without one the start fails with 75.
 
-**Test.** In `tests/launch/under_slurm/test_slurm_unreachable_node.py`, the first test passes, and `test_the_job_starts_without_an_unreachable_spare` is expected to fail.
+**Test.** `tests/launch/under_slurm/test_slurm_unreachable_node.py`, with Slurm 22.05.
+
+**Cost.** That node is no spare for this job, even if it comes back. A start that fails for good takes 3 s longer.

@@ -3,8 +3,10 @@
 import signal
 
 import network
+import processes
 from harness import SECRET, LaunchTest, subject, wait_until
 from job_test import SLUICE, free_port
+from open_bug import open_bug
 
 
 class Watch(LaunchTest):
@@ -32,6 +34,23 @@ class Watch(LaunchTest):
             run.signal_every_process(signal.SIGKILL)
             self.assertEqual(watch.code, 1)
             self.assertIn("has not said how it ended", watch.err)
+
+    @open_bug("watch-gives-up-with-machine-zero", "can no longer be found")
+    def test_it_outlasts_machine_0_of_a_job_with_a_spare(self):
+        port = free_port()
+        job = ("-n", 2, "--restarts", 1, "--spares", 1, subject(), "until", "stop")
+        try:
+            runs = [self.start_node(node, 2, port, *job) for node in range(3)]
+            runs[0].wait_ready(1)
+            watch = self.start_command(SLUICE, "status", "--watch", "--join", f"127.0.0.1:{port}",
+                                       env={"SLUICE_SECRET": SECRET})
+            wait_until(lambda: watch.out, "the first status")
+            runs[0].process.kill()
+            processes.wait_until(lambda: watch.process.poll() or runs[2].out, 150, "the restart")
+            (self.directory / "stop").touch()
+            self.assertEqual(watch.code, 0, watch.err)
+        finally:
+            self.kill_what_is_left()
 
     def test_a_lost_link_is_not_the_jobs_end(self):
         hosts = network.Network(2)
