@@ -14,6 +14,10 @@ class SystemLibrary(LaunchTest):
         for runs in self.each_form(7, *SYSTEM, subject(), "sum"):
             self.assert_sums(runs, 7)
 
+    def test_each_rank_has_its_number_in_sluice_rank(self):
+        run = self.start("-n", 2, "--no-mpi", *SYSTEM, "sh", "-c", "echo shots.$SLUICE_RANK")
+        self.assertEqual((run.code, run.lines()), (0, ["shots.0", "shots.1"]))
+
     def test_two_programs(self):
         line, printed = two_programs()
         run = self.start_command(BUILD / "bin/mpiexec", *SYSTEM, *line)
