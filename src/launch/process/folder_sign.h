@@ -24,7 +24,7 @@ namespace sluice::launch {
 class FolderSign {
  public:
   // `task` is a word that tells the jobs of a sweep apart.
-  FolderSign(std::string path, std::string job_id, std::string task)
+  FolderSign(std::string path, const std::string& job_id, std::string task)
       : path_(std::move(path)), fronts_word_(".front-" + job_id + "."), task_(std::move(task)) {}
   ~FolderSign() { take_down(); }
 

@@ -140,7 +140,7 @@ Time Regrouping::end_of_unattended_lease(KeeperId keeper, Time now) const {
   if (!peer.standing || peer.standing->phase == Phase::kWaiting || peer.is_gone ||
       peer.is_line_closed || has_finished || config_.silence_limit.chosen == SilenceLimit::kOff)
     return {};
-  if (hears(keeper, now) && peer.standing->news >= own_.news) return {};
+  if (hears(keeper, now)) return {};
   return peer.heard_at + lease_term(config_.silence_limit) + kLeaseSlack;
 }
 
