@@ -35,7 +35,7 @@ struct AdvanceGuard {
 // The shared pointer is left to the caller, since how it moves depends on the party.
 Access checked_access(const char* name, OpenFile& file, const Arguments& given,
                       AdvanceGuard& guard) {
-  file.take_back_what_is_owed(name);
+  if (given.start == Start::kAtSharedPointer) file.take_back_what_is_owed(name);
   if (given.start != Start::kAtSharedPointer) file.forget_overtaken_failures();
   file.check_allows(given.direction);
   if (given.start != Start::kAtSharedPointer) file.check_not_sequential();

@@ -230,39 +230,42 @@ PointerMove OpenFile::advance_own_pointer(Access& access) {
   return move;
 }
 
-void OpenFile::take_back(const char* call, Advance advance) {
-  if (advance.move.etypes == 0) return;
+std::optional<Error> OpenFile::take_back(const char* call, Advance advance) {
+  std::optional<Error> refusal;
+  if (advance.move.etypes == 0) return refusal;
   try {
-    bool is_owed = false;
     try {
       while (move_back(call, advance)) {
         const std::lock_guard lock(place_mutex_);
         const auto before = overtaken_failures_.extract({advance.is_shared, advance.move.from});
-        if (!before) return;
+        if (!before) return refusal;
         advance = before.mapped().advance;
       }
-    } catch (const Error&) {
-      is_owed = true;
+    } catch (const Error& error) {
+      refusal = error;
     }
     const std::lock_guard lock(place_mutex_);
     overtaken_failures_[{advance.is_shared, advance.move.from + advance.move.etypes}] = {
-        advance, std::this_thread::get_id(), is_owed};
+        advance, std::this_thread::get_id(), refusal.has_value()};
   } catch (const std::exception&) {  // the program hears of the first failure
   }
+  return refusal;
 }
 
-bool OpenFile::take_back_what_is_owed(const char* call) {
+// The last place goes first, since only then is the one before it the last.
+void OpenFile::take_back_what_is_owed(const char* call) {
   const auto is_owed = [](const auto& entry) {
     return entry.second.is_owed && entry.second.told == std::this_thread::get_id();
   };
-  std::unique_lock lock(place_mutex_);
-  const auto found = std::ranges::find_if(overtaken_failures_, is_owed);
-  if (found == overtaken_failures_.end()) return true;
-  const Advance owed = overtaken_failures_.extract(found).mapped().advance;
-  lock.unlock();
-  take_back(call, owed);
-  lock.lock();
-  return std::ranges::none_of(overtaken_failures_, is_owed);
+  while (true) {
+    std::unique_lock lock(place_mutex_);
+    const auto last =
+        std::find_if(overtaken_failures_.rbegin(), overtaken_failures_.rend(), is_owed);
+    if (last == overtaken_failures_.rend()) return;
+    const Advance owed = overtaken_failures_.extract(std::prev(last.base())).mapped().advance;
+    lock.unlock();
+    if (const std::optional<Error> refusal = take_back(call, owed)) throw Error(*refusal);
+  }
 }
 
 bool OpenFile::move_back(const char* call, const Advance& advance) {

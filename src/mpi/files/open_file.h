@@ -61,13 +61,14 @@ class OpenFile {
   };
   PointerMove advance_own_pointer(Access& access);
   Advance advance_shared_pointer(const char* call, const Access& access);
-  void take_back(const char* call, Advance advance);
+  // If the shared pointer cannot be put back, as on a full disk, that is owed. This returns why.
+  std::optional<Error> take_back(const char* call, Advance advance);
   // For each access that could be the program's own repair of such a failure, and for a program
   // that asks where its next one will go.
   void forget_overtaken_failures();
-  // Before each of this thread's accesses, and before it asks for the shared pointer or seeks.
-  // False if it is still owed.
-  bool take_back_what_is_owed(const char* call);
+  // For each call of this thread that starts from the shared pointer. It fails if that is still
+  // owed.
+  void take_back_what_is_owed(const char* call);
 
   DiskFile disk;
   AtomicMode atomic_mode;

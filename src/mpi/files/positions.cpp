@@ -45,6 +45,7 @@ SLUICE_MPI(File_set_view)
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
     CollectiveFileCall call = file.begin_change(name);
     const bool is_sequential = file.has_mode(MPI_MODE_SEQUENTIAL);
+    if (is_sequential) call.attempt([&] { file.take_back_what_is_owed(name); });
     const MPI_Offset shared_position = is_sequential ? file.shared_pointer->position(call) : 0;
     std::shared_ptr<const FileView> view;
     call.attempt([&] {
@@ -112,8 +113,8 @@ SLUICE_MPI(File_get_position)(MPI_File handle, MPI_Offset* position) {
 SLUICE_MPI(File_seek_shared)(MPI_File handle, MPI_Offset offset, int whence) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
     file.collective_worker.wait_until_idle(name);
-    file.take_back_what_is_owed(name);
     CollectiveFileCall call(name, file.ranks());
+    if (whence == MPI_SEEK_CUR) call.attempt([&] { file.take_back_what_is_owed(name); });
     file.shared_pointer->move(call, [&](MPI_Offset position) {
       return moved_by(origin_of_seek(name, file, whence).value_or(position), offset);
     });
@@ -122,9 +123,7 @@ SLUICE_MPI(File_seek_shared)(MPI_File handle, MPI_Offset offset, int whence) {
 
 SLUICE_MPI(File_get_position_shared)(MPI_File handle, MPI_Offset* position) {
   return enter_file(__func__, handle, [&](const char* name, OpenFile& file) {
-    if (!file.take_back_what_is_owed(name)) {
-      fail(MPI_ERR_IO, "the shared file pointer cannot yet be put back after a failed access");
-    }
+    file.take_back_what_is_owed(name);
     file.forget_overtaken_failures();
     required(position, "offset") = file.shared_pointer->advance(name, 0).from;
   });

@@ -584,7 +584,11 @@ static void append_to_a_filling_disk(int first_failing_write, int is_full, enum 
   faults.first_failing_hidden_write = first_failing_write;
   faults.is_full = is_full;
   const int has_failed = append("bb") != MPI_SUCCESS;
-  if (has_failed && sequel == RETRY_WHILE_FULL) CHECK(append("bb") != MPI_SUCCESS);
+  if (has_failed && sequel == RETRY_WHILE_FULL) {
+    CHECK(append("bb") != MPI_SUCCESS && append("b") != MPI_SUCCESS);
+    if (is_full) CHECK(append_in_order("bb") != MPI_SUCCESS);
+    MPI_File_seek_shared(file, 0, MPI_SEEK_CUR);
+  }
   faults.first_failing_hidden_write = faults.is_full = 0;
   if (!has_failed) return;
   if (sequel == ASK) CHECK(MPI_File_get_position_shared(file, &position) == 0 && position == 1);
