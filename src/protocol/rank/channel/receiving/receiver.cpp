@@ -185,7 +185,7 @@ void Receiver::cancel(ReceiveRequest& receive) {
 
 std::optional<Envelope> Receiver::probe(const Pattern& pattern, WaitMode wait_mode) {
   if (postponed_.overlap(pattern)) return std::nullopt;
-  if (const std::optional<Sighting> seen = matcher_.sightings().find(pattern)) {
+  if (const std::optional<Sighting> seen = matcher_.sightings().find_for_probe(pattern)) {
     if (pattern != seen->probed) search_.stop_probing(pattern);
     grants_.on_probe_succeeded(pattern);
     return seen->envelope;

@@ -34,19 +34,27 @@ class Sightings {
     sightings_.push_back(sighting);
   }
 
-  // One whose message is its sender's earliest for this pattern, if that names no sender.
+  // One whose message is its sender's earliest for this pattern, if that names no sender. Of
+  // several, only the oldest counts, since that is what a probe has reported.
   std::optional<Sighting> find(const Pattern& pattern) const {
-    if (pattern.source != kAnySource) return std::nullopt;
-    const auto found = std::ranges::find_if(sightings_, [&](const Sighting& each) {
-      return each.rivals == 0 && each.answers(pattern);
-    });
-    return found == sightings_.end() ? std::nullopt : std::optional(*found);
+    const Sighting* const oldest = oldest_for(pattern);
+    return oldest && oldest->rivals == 0 ? std::optional(*oldest) : std::nullopt;
   }
-
   // Whether find() has no answer only because posted receives have yet to get their messages.
   bool is_contested(const Pattern& pattern) const {
+    const Sighting* const oldest = oldest_for(pattern);
+    return oldest && oldest->rivals > 0;
+  }
+  // A probe does not wait for those. It takes a later one, which supersedes them.
+  std::optional<Sighting> find_for_probe(const Pattern& pattern) {
+    if (pattern.source != kAnySource) return std::nullopt;
     const auto answers = [&](const Sighting& each) { return each.answers(pattern); };
-    return std::ranges::any_of(sightings_, answers) && !find(pattern);
+    const auto found = std::ranges::find_if(
+        sightings_, [&](const Sighting& each) { return each.rivals == 0 && answers(each); });
+    if (found == sightings_.end()) return std::nullopt;
+    const Sighting answer = *found;
+    sightings_.erase(std::remove_if(sightings_.begin(), found, answers), found);
+    return answer;
   }
 
   // For a receive that is not aimed at one.
@@ -74,6 +82,13 @@ class Sightings {
 
  private:
   static constexpr std::size_t kMost = 1024;
+
+  const Sighting* oldest_for(const Pattern& pattern) const {
+    if (pattern.source != kAnySource) return nullptr;
+    const auto found = std::ranges::find_if(
+        sightings_, [&](const Sighting& each) { return each.answers(pattern); });
+    return found == sightings_.end() ? nullptr : &*found;
+  }
 
   std::vector<Sighting> sightings_;  // oldest first
 };

@@ -1,3 +1,5 @@
+#include "protocol/rank/channel/receiving/sightings.h"
+
 #include "scripted_endpoint.h"
 
 namespace sluice::testing {
@@ -61,6 +63,20 @@ TEST_F(ProbedInABacklog, AfterItsCancelTheReceiveIsOpenToAllSenders) {
   endpoint.start(receive);
   another_sender_sends();
   EXPECT_TRUE(receive.done);
+}
+
+TEST(Sightings, AWiderProbesAnswerReplacesAContestedOneOnlyIfAProbeReportsIt) {
+  constexpr Pattern kNarrow{.tag = 1};
+  constexpr Pattern kRival{.source = 2};
+  Sightings sightings;
+  sightings.add({kNarrow, {.source = 2, .tag = 1}});
+  sightings.add({{.tag = kAnyTag}, {.source = 1, .tag = 1}});
+  sightings.on_posted(kRival);
+  EXPECT_TRUE(sightings.is_contested(kNarrow));
+  EXPECT_FALSE(sightings.find(kNarrow));
+  EXPECT_EQ(sightings.find_for_probe(kNarrow).value().envelope.source, 1);
+  sightings.on_unposted(kRival);
+  EXPECT_EQ(sightings.find(kNarrow).value().envelope.source, 1);
 }
 
 }  // namespace
