@@ -20,7 +20,6 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A Fortran request on the compiler's copy of points%x loses its data with no error, if its procedure could have waited for it](fortran-stack-copy-beside-a-wait.md) | K2 | open |
 | [A rerun can start beside old ranks if nobody is left to tell of them](rerun-meets-ranks-that-nobody-tells-of.md) |  | open |
 | [A mismatched collective returns success, and only `MPI_Finalize` fails](mismatched-collective-returns-success.md) | K7 | open |
-| [After a loss within an ordered write, survivors cannot save through the shared pointer](ordered-write-still-blocks-the-save.md) |  | open |
 | [Under another launcher, ranks that all leave by `_exit(0)` hide a failure](all-ranks-vanish-with-0.md) | K8 | open |
 | [The job exits with 0 although a filter has failed, if the wrapper collects it with a bare `wait`](collected-filter-fails-unnoticed.md) | K9 | open |
 | [Under another launcher, a failure before `MPI_Init` left the last job's report](hosted-early-crash-keeps-old-report.md) | K13 | open |
@@ -101,6 +100,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [After a call on a null communicator, collectives got the data of the one before](call-on-null-communicator-shifts-the-data.md) | K6 | fixed |
 | [A send that was copied before it left cannot be cancelled](cancel-fails-after-a-burst-without-overflow.md) | K99 | fixed |
 | [A send in the pool cannot be cancelled after a later overflow](cancel-fails-after-later-overflow.md) |  | fixed |
+| [The cancel of a later send erases a probe's answer](cancel-of-a-later-send-erases-a-probes-answer.md) |  | fixed |
 | [A cancelled buffered send was freed while its data was being sent](cancelled-ibsend-freed-while-streaming.md) |  | fixed |
 | [A cancelled step hung a job without a silence limit](cancelled-step-hangs-without-a-limit.md) |  | fixed |
 | [`MPI_Cart_sub` gave `MPI_COMM_NULL` if it kept no dimension](cart-sub-of-no-dimensions-gives-null.md) |  | fixed |
@@ -112,6 +112,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [With gfortran 12 or 13, g%z%im sent other numbers through a procedure of the program](complex-part-through-a-wrapper.md) |  | fixed |
 | [A complex product that overflowed became NaN](complex-product-loses-infinity.md) |  | fixed |
 | [The report missed a connection that was lost under a push](connection-lost-under-a-push-not-counted.md) | K112 | fixed |
+| [On FUSE, writing a copy made by `cp -a` erases its torn original's note](copy-mends-its-torn-original-on-fuse.md) |  | fixed |
 | [A torn file in an overlay's lower layer was read without an error](copy-up-drops-a-torn-note.md) |  | fixed |
 | [Under `srun`, a crash of the first node's only rank left no line](crash-of-rank-0-leaves-no-line-under-srun.md) |  | fixed |
 | [A start on a crowded host failed, because an agent took its own slowness for a stop](crowded-start-is-taken-for-a-stop.md) |  | fixed |
@@ -148,12 +149,16 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Receives into the elements of an assumed-shape argument are lost if the caller passes points%x](fortran-element-of-target-dummy-is-lost.md) |  | fixed |
 | [In Fortran, MPI_Fetch_and_op and MPI_Compare_and_swap lost a result that went to a section](fortran-fetch-loses-result.md) |  | fixed |
 | [Under mpif.h, MPI_Get and MPI_Put of a section used freed memory](fortran-get-fills-freed-copy.md) |  | fixed |
+| [A request on the copy of points%x is lost if a block or ASSOCIATE reuses the argument's name](fortran-hidden-name-is-lost-again.md) |  | fixed |
 | [MPI_Iscatterv of blocks of a packed section takes memory by the square of the field's size](fortran-iscatterv-of-blocks-exhausts-memory.md) |  | fixed |
 | [Each nonblocking send of a face copies the whole field, if the caller's section was packed](fortran-isend-copies-the-whole-packed-field.md) |  | fixed |
 | [A program that names MPI_IN_PLACE does not link with -mcmodel=large](fortran-large-code-model-does-not-link.md) |  | fixed |
+| [A local Fortran buffer still kept its old value in sources that `mpifort` spared](fortran-local-buffer-still-stale.md) |  | fixed |
+| [An option of `mpifort` made gfortran copy a section of one element](fortran-one-element-section-is-now-copied.md) |  | fixed |
 | [call post(u(2,:)) loses data with no error, unless the lost request is the last one and on the first element](fortran-only-last-request-on-a-copy-is-watched.md) |  | fixed |
 | [With -flto or across shared libraries, a Fortran fault that takes two sources moves wrong data with no error, such as, with gfortran 12, a pointer that another source points to a component of an allocatable array](fortran-pair-hidden-from-the-linker.md) |  | fixed |
 | [With a Fortran module, MPI_Put of a + 1 or of points%y was refused](fortran-put-of-expression-refused.md) |  | fixed |
+| [Legal Fortran is refused if an asynchronous pointer has another target than the argument](fortran-repointed-asynchronous-pointer-is-refused.md) |  | fixed |
 | [A request on the copy of points%x is lost if the procedure uses its argument under another name](fortran-request-under-another-name-is-lost.md) |  | fixed |
 | [Under mpif.h, sending a row of a constant array crashes the rank](fortran-row-of-a-constant-crashes.md) |  | fixed |
 | [In Fortran, a nonblocking send of up to 32 bytes from a GPU's memory crashed](fortran-short-gpu-send-crashes.md) |  | fixed |
@@ -164,6 +169,8 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [In Fortran, deallocating a buffer that has only just been attached ends the job](freeing-an-unused-attached-buffer-ends-the-job.md) |  | fixed |
 | [A short freeze excused a long cut](freeze-excuses-a-cut.md) | K109 | fixed |
 | [A frozen rank's file lock held up the next attempt](frozen-ranks-file-lock-blocks-the-restart.md) |  | fixed |
+| [On a full Btrfs, a failed `MPI_File_write_shared` does not put the pointer back](full-disk-leaves-a-hole-at-the-shared-pointer.md) |  | fixed |
+| [A full heap on one rank hung `MPI_Win_create`, and aborted the first file call](full-heap-hangs-a-new-window.md) |  | fixed |
 | [A log whose disk was full for a while had a glued line, and no word of its gap](full-log-gets-a-silent-gap.md) |  | fixed |
 | [`MPI_Get_accumulate` refused an origin that was shorter than the target](get-accumulate-short-origin.md) |  | fixed |
 | [A get overtook the same rank's accumulate](get-overtakes-accumulate.md) |  | fixed |
@@ -184,6 +191,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [With gfortran 12 and a module, z%im as a buffer crashed the compiler, and no cure was named](imaginary-part-crashes-mpifort.md) |  | fixed |
 | [No rank started if Sluice's own path had a link on the front's host alone](install-path-through-symlink.md) |  | fixed |
 | [A flap of the chosen interface ended a join](interface-flap-in-join-ends-job.md) |  | fixed |
+| [After a probe has answered, `MPI_Irecv` can wait for a paused sender](irecv-waits-for-a-paused-sender.md) |  | fixed |
 | [With --join, ranks of two attempts ran at once](join-attempts-overlap.md) |  | fixed |
 | [With `--join --restarts`, a rerun did not wait for the ranks of a killed `sluice run`](join-restarts-rerun-does-not-wait.md) |  | fixed |
 | [With `--join` and no restarts, a shutdown gave 143 or 1](join-shutdown-gives-143.md) |  | fixed |
@@ -230,6 +238,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [One early SIGUSR1 came again at every restart](one-request-comes-again-at-every-restart.md) |  | fixed |
 | [An open erases the note of a live atomic append](open-erases-a-live-writers-note.md) |  | fixed |
 | [Under Kubernetes' MPI operator, `mpiexec` ran one rank on each worker whatever its slots](operator-slots-ignored.md) |  | fixed |
+| [After a loss within an ordered write, survivors cannot save through the shared pointer](ordered-write-still-blocks-the-save.md) |  | fixed |
 | [Another program's ranks held up a start](orphans-of-another-program-fail-a-start.md) |  | fixed |
 | [Past a full pool, the receive of another message erases a probe's answer](other-receive-erases-a-probes-answer.md) |  | fixed |
 | [A write to other bytes mended a torn one](other-record-mends-a-torn-write.md) |  | fixed |
@@ -248,8 +257,10 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under mpif.h, a dummy pointer that was given points%y sent other elements](pointer-dummy-given-a-component-sends-other-elements.md) |  | fixed |
 | [Under mpif.h, a pointer to a component of an allocatable array sent other elements](pointer-into-allocatable-points-sends-other-elements.md) |  | fixed |
 | [`-ppn N` gave a host N ranks for each time that it was named](ppn-counts-a-repeated-host-twice.md) |  | fixed |
+| [A short cut of a rack with a root was laid to a sound machine outside it](rack-cut-blames-a-sound-machine.md) |  | fixed |
 | [With a raised silence limit, a killed front's job outlasted its rerun's wait](raised-limit-outlasts-the-reruns-wait.md) |  | fixed |
 | [A rank that could not be killed held a failed job for ever](rank-in-a-hung-file-system-hangs-the-job.md) |  | fixed |
+| [A rank stayed on a core that another program kept busy](rank-stays-on-a-busy-core.md) |  | fixed |
 | [Half an atomic write was read from a read-only mount](read-only-folder-hides-a-torn-write.md) |  | fixed |
 | [With gfortran 12, w%z%re as a buffer moved both parts](real-part-of-a-component-sends-both-parts.md) |  | fixed |
 | [A machine that has rebooted does not become a spare](rebooted-machine-is-no-spare.md) |  | fixed |
@@ -289,6 +300,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Survivors could not save into a file that an earlier death had torn](save-after-failure-refused-on-a-torn-file.md) |  | fixed |
 | [On NFS, only one survivor of a failed job could save its data](save-after-failure-refused-on-nfs.md) |  | fixed |
 | [No job starts if `SLUICE_SSH` is a script that is named `ssh`](script-named-ssh-gets-an-option.md) |  | fixed |
+| [On a full Btrfs, one more call before the program makes room leaves a torn record](second-failure-on-a-full-disk-leaves-the-hole.md) |  | fixed |
 | [A second `-H` or `-hostfile` silently replaced the first](second-host-flag-drops-the-first.md) |  | fixed |
 | [Under mpif.h, a name of SELECT RANK or SELECT TYPE for a strided array sent other elements](select-rank-or-type-name-ignores-strides.md) |  | fixed |
 | [After a job has failed, a survivor cannot save its data through the shared file pointer](shared-pointer-calls-fail-after-a-failure.md) |  | fixed |
@@ -355,6 +367,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A watch gave 0 for a job whose output or report was lost](watch-says-0-for-a-failed-job.md) |  | fixed |
 | [A watch told the end of a job that went on](watch-tells-the-end-of-a-job-that-restarts.md) |  | fixed |
 | [`-wdir` was refused unless every host had both it and the shell's folder](wdir-needs-both-folders-everywhere.md) |  | fixed |
+| [Past a full pool, a wider probe's answer replaces a contested one](wider-probe-takes-over-a-contested-answer.md) |  | fixed |
 | [After an overflow, a wildcard receive gets another message than its probe reported](wildcard-receive-misses-the-probed-message.md) |  | fixed |
 | [The errors of windows had no names](window-errors-have-no-names.md) |  | fixed |
 | [A frozen host woke and overwrote the result of a rerun, which exited with 0](woken-host-spoils-a-rerun.md) |  | fixed |
