@@ -46,7 +46,6 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A look at a log that is open for reading and writing prevents a restart](look-at-an-inherited-log-forbids-the-restart.md) |  | open |
 | [A flood in a queue of one jumbo frame ends a healthy job](jumbo-flood-kills.md) |  | open |
 | [Congestion alone ends a job behind a limit on packets](limit-on-packets-ends-a-healthy-job.md) |  | open |
-| [Under Slurm, a node that is unreachable at the start fails the job in spite of a spare](slurm-start-fails-despite-a-spare.md) |  | open |
 | [Restarts at a job's edges](restarts-at-the-edges.md) | K30 | open |
 | [Under another launcher, a stopped agent is left behind if its ranks are killed first](stopped-agent-outlives-its-ranks.md) | K32, K115 | open |
 | [Where Slurm allows no further step, rank 0's input still waits for the reader of the output](lent-input-waits-without-a-step.md) | K44 | open |
@@ -55,7 +54,6 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [`MPI_Init` can hang on a thread that a plugin's constructor waits for](init-hangs-beside-a-constructor.md) | K34 | open |
 | [A rank crashes if an allocation fails while OpenSSL starts](openssl-crashes-without-memory.md) | K35 | open |
 | [With `LD_AUDIT`, a library with much thread-local storage cannot be loaded](recipe-breaks-large-static-tls.md) | K36 | open |
-| [In an allocation, a rerun waited for ever behind a killed front's `srun`](slurm-rerun-waits-behind-orphaned-srun.md) |  | open |
 | [A path that passes no data is found late behind a deep queue](dead-path-behind-a-deep-queue.md) | K68, K83 | open |
 | [A machine's own pauses put an error off beyond 30 s](error-late-after-own-pauses.md) | K69 | open |
 | [Under another launcher, a second fault can put the error of a lost agent's ranks beyond 30 s](lost-agents-ranks-miss-the-30-s.md) | K70 | open |
@@ -80,6 +78,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under another launcher, `sluice status --watch` exits with 1 after a sound job](watch-fails-a-sound-hosted-job.md) |  | open |
 | [A clock that stands still makes a recovery's time too low](standing-clock-shortens-a-recovery.md) | K93 | open |
 | [Under `--join` without restarts, a shutdown gives the program's exit code if a rank aborts first](early-abort-hides-a-shutdown-under-join.md) |  | open |
+| [`sluice status --watch --join` exits with 1 when machine 0 is lost, though a spare saves the job](watch-gives-up-with-machine-zero.md) |  | open |
 | [A program that Sluice's `mpicc` has built can run on MPICH](mpicc-program-runs-on-mpich.md) |  | open |
 | [Some memory does not follow from the job's size](memory-outside-the-sum.md) | K94 | open |
 | [`MPI_Init` started the program's OpenSSL before the program had set it up](programs-openssl-started-too-early.md) | K96 | open |
@@ -133,12 +132,14 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Ranks that disagreed about a collective had equal stamps](equal-stamps-hide-a-mismatch.md) | K7 | fixed |
 | [A call of check(ierror) after MPI_Irecv hid a request on the compiler's copy of points%x](error-check-hides-a-request-on-a-copy.md) |  | fixed |
 | [A start failed after 29 s if all its slow paths were that slow](evenly-cold-network-fails-a-start.md) |  | fixed |
+| [With its restarts used up, a front asked for a rerun while a lost machine still had its lease](exit-75-comes-before-the-leases-end.md) |  | fixed |
 | [`-x DISPLAY` was accepted and had no effect](exported-display-dropped.md) |  | fixed |
 | [`external32` silently cut values that did not fit](external32-shortens-long.md) | K29 | fixed |
 | [Under another launcher, a failed sync of the report's folder leaves a report of success](failed-sync-leaves-a-report-of-success.md) |  | fixed |
 | [A fetch into its own operand is wrong on one machine](fetch-into-its-own-operand-is-wrong.md) |  | fixed |
 | [`MPI_File_open` raised a floating-point exception](file-open-raises-inexact.md) |  | fixed |
 | [With `2>&1`, a restarted filter's results counted twice, and the job exited with 0](filter-behind-2-to-1-counts-twice.md) |  | fixed |
+| [A host that had finished let a rerun start beside another host's last process](finished-host-takes-the-sign-down-too-early.md) |  | fixed |
 | [A job that has finished in time exits with 124 or 143](finished-job-meets-its-time-limit.md) |  | fixed |
 | [A finished job ran again if an idle host shut down](finished-job-runs-again-after-a-shutdown.md) |  | fixed |
 | [A forked child's `MPI_Finalize` took its rank's messages](forked-child-finalizes-the-rank.md) |  | fixed |
@@ -184,6 +185,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [In a heterogeneous Slurm allocation all ranks ran on its first part](heterogeneous-allocation-uses-one-part.md) |  | fixed |
 | [`-host localhost` before each of several programs was refused](host-for-each-program-is-now-refused.md) |  | fixed |
 | [The shutdown of a job's only host gave exit code 0 if that host had two names](host-under-two-names-shuts-down-with-0.md) |  | fixed |
+| [Under another launcher, `SLUICE_TIME_LIMIT` did nothing](hosted-job-ignores-the-time-limit.md) |  | fixed |
 | [Under another launcher, a watch gives 0 although a rank fails after `MPI_Finalize`](hosted-watch-ends-at-finalize.md) |  | fixed |
 | [An idle connection kept waking its rank during a long recovery](idle-connection-wakes-a-stopped-rank.md) |  | fixed |
 | [A cut of an idle path is told only 20 s after its next message](idle-path-cut-told-late.md) | K67 | fixed |
@@ -217,6 +219,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [With --join, a machine that is cut off for long does not stay as a spare](machine-back-after-95-s-is-no-spare.md) |  | fixed |
 | [`MPI_Type_match_size` misses the types that MPICH 5 has added](match-size-misses-mpich-5s-types.md) |  | fixed |
 | [--metrics ended a job at its restart](metrics-address-ends-a-restart.md) |  | fixed |
+| [With `--metrics`, the same line was refused after `sluice run` had been killed](metrics-refuse-the-rerun.md) |  | fixed |
 | [After `module load sluice`, `man` found none of the system's pages](module-hides-the-man-pages.md) |  | fixed |
 | [Under `sbatch -n 6`, `mpiexec` without `-n` ran one rank](mpiexec-runs-one-rank-in-an-allocation.md) |  | fixed |
 | [Under `sbatch -N 3`, `mpiexec` ran one rank](mpiexec-runs-one-rank-under-sbatch-nodes.md) |  | fixed |
@@ -277,6 +280,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [`--hosts a,b,a,b` gave every rank the local rank 0](repeated-host-shares-local-ranks-and-cores.md) |  | fixed |
 | [`--hosts a,b,a` placed the ranks on a, a and b](repeated-hosts-out-of-order.md) |  | fixed |
 | [Rank 0's prompt or reply never appears if it has a multiple of 4,096 bytes](reply-of-whole-blocks-is-held.md) |  | fixed |
+| [With a host that is named twice, the report named the wrong ranks](report-names-the-wrong-ranks.md) |  | fixed |
 | [Under another launcher, the report claimed an exit code that it could not know](report-says-success-after-a-failed-exit.md) | K14 | fixed |
 | [A Fortran request on a small section of constant size lost its data](request-on-a-stack-copy.md) |  | fixed |
 | [A rerun misses old ranks on other hosts, or on its --join spares](rerun-misses-old-ranks-elsewhere.md) |  | fixed |
@@ -326,6 +330,8 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [SIGUSR1 is lost if it meets a single stopped rank](sigusr1-lost-at-a-stopped-rank.md) |  | fixed |
 | [SIGUSR1 was lost between two attempts](sigusr1-lost-before-a-restart.md) |  | fixed |
 | [With --join, SIGUSR1 is lost within a second after a loss](sigusr1-lost-just-after-a-join-loss.md) |  | fixed |
+| [In an allocation, a rerun waited for ever behind a killed front's `srun`](slurm-rerun-waits-behind-orphaned-srun.md) |  | fixed |
+| [Under Slurm, a node that is unreachable at the start fails the job in spite of a spare](slurm-start-fails-despite-a-spare.md) |  | fixed |
 | [Slurm's SIGUSR1 was lost just after a node's loss](slurms-sigusr1-lost-before-a-restart.md) |  | fixed |
 | [Slurm's SIGUSR1 stopped at the keepers](slurms-sigusr1-stops-at-the-keeper.md) |  | fixed |
 | [A sound file was refused because a later one of its old name was torn](sound-file-inherits-anothers-torn-note.md) |  | fixed |
@@ -348,6 +354,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A stranger on the fabric can disturb a job that uses libfabric](stranger-on-the-fabric.md) | K77 | fixed |
 | [A survivor's next atomic write erased the note of one that the job's failure had cut short](survivors-next-write-erases-its-torn-note.md) |  | fixed |
 | [The sweeper missed ranks, which then ran for ever](sweeper-leaves-ranks-running.md) |  | fixed |
+| [With `--library system`, ranks had no `SLUICE_RANK`](system-library-has-no-sluice-rank.md) |  | fixed |
 | [The SIGHUP of systemd's shutdown ended the job for good](systemd-shutdown-prevents-restart.md) |  | fixed |
 | [A large thread-local array overflowed the stack of the progress thread](threadprivate-array-crashes-library-thread.md) |  | fixed |
 | [The time limit held only while ranks ran](time-limit-is-missed-at-the-edges.md) |  | fixed |
