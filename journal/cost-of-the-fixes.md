@@ -40,3 +40,7 @@ Then eager messages got a serial, and collectives a ledger. With `50dea7e2`:
 The defaults range from 4% slower to 1% faster. **A step's sum took about 9 µs longer in every turn,** which is 1% of the step. The flood's turns now differ both ways, so its earlier loss may have been noise.
 
 The main job uses no windows, Fortran or GPU. What those fixes cost is in [their entries](bugs/README.md).
+
+## Fortran
+
+`-fno-tree-pta` can keep a stencil from being vectorised, which made one [2.5 to 5 times slower](bugs/nas-cg-is-wrong-with-gfortran-16.md).
