@@ -107,7 +107,7 @@ test-verdict: all
 	@tools/install-packages test
 	cd tests/fault && $(unittest) -v test_verdict test_open_verdict.LongTrials test_open_recovery.LongTiming test_open_recovery.StandingClock
 	cd tests/launch && $(unittest) -v failures.long_starved.LongStarved -k waits_for_25_s -k does_not_count
-	cd tests/launch && $(unittest) -v under_mpiexec.long_slow_start
+	cd tests/launch && $(unittest) -v under_mpiexec.long_slow_start under_mpiexec.long_crowded_silence failures.long_crowded_dials
 
 test-restarts: all
 	@tools/install-packages test

@@ -672,5 +672,10 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | NR75 | The test of which sources get `mpifort`'s options (5c7020da), and that of an orphaned step, which is an expected failure again | **Both are sound.** The first still compares objects byte for byte. The source that passes on a local array must now equal gfortran's with the one option that a wrong answer called for, and a new source without that must get none. The orphaned step's fix was undone for a worse bug (69927074). Its test demands the same, within 45 s and not 120, and a new one guards against the worse bug. |
 | NR76 | In `launch.binding`, rank 0 lags by 100 µs a step; limits and assertions are the same. Under ASan on a quiet host the rank had stayed for 60 s. It counts only the slices that it loses while it spins, and we infer that a slow build spins too little. The lag makes it spin | **Looser; undone.** The test was right, and had found [a bug](bugs/rank-stays-on-a-busy-core.md). It has its first workload again. |
 | NR77 | The forgotten connection has a second form, with an open lane that is forgotten too (NR68) | **An addition.** The old form is unchanged. With TCP's keepalive taken out, both fail. |
-| NR78 | `stop_twice` also waits until each stopped agent has had a turn, before the second stop | **The old test was wrong:** [a step did not prove that](steady-tests.md#two-stops-that-were-one). No limit or assertion changed. **Its author wrote this row.** |
-| NR79 | The doorbell's unit test no longer demands that a doorbell is one word | That guarded only the test's own cast, which needs no more than that the word comes first. **Its author wrote this row.** |
+| NR78 | `stop_twice` also waits until each stopped agent has had a turn, before the second stop | **The old test was wrong:** [a step did not prove that](steady-tests.md#two-stops-that-were-one). No limit or assertion changed. A second developer read the change, and finds it as strict. |
+| NR79 | The doorbell's unit test no longer demands that a doorbell is one word | **As strict,** by a second developer's reading. That guarded only the test's own cast, which needs no more than that the word comes first. |
+| NR80 | The two tests of NR73 cut for 4 s again (38b04ed3), and that of NR74 demands the lines of all three survivors (8cf203ce) | **Restored.** |
+| NR81 | After a lasting cut of one pair of machines, the simulator lets a job run on if neither has or wants a link to the other (14eb9d50) | **The old check was wrong,** since seed 98785219 is a sound job that is only slow. **The new one is as strict** wherever a link meets the cut, or another fault is fatal. Any other such job must now end well. No seed's faults have changed. |
+| NR82 | The simulator's sockets tell the age of their last packet (291f72ec) | **As strict.** It draws no random number, and changes no check. |
+| NR83 | The test of a burst before a short cut loses its mark, and moves to `LongCongestion` (e9ef369f) | **Stricter.** Its body is unchanged. Only `make test-verdict` runs it, as before; we did not. |
+| NR84 | The test of a save after a loss within an ordered write loses its mark, and skips under sanitizers (0cf1a4f1) | **Stricter,** since the mark skipped it there too. |

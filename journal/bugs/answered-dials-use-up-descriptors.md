@@ -19,4 +19,4 @@ was not found. Such dials follow each other only once a second, which leaves lit
 **Review.** The reproduction and the test pass, with at most 75 descriptors. A job of 32 machines with 90 descriptors started as quickly as one with 4,096 when all shared 5 Mbit/s.
 When all shared 1 Mbit/s behind a queue of 3 s, the job failed with either limit, so that says nothing about this fix.
 
-**A later try at that one failure (K123).** Six jobs of 32 machines on three cores, with no UDP and 90 descriptors, each survived two such faults. The verdict has been rebuilt since, but we cannot show that this cured it.
+**A later try at that one failure (K123).** Six jobs of 32 machines on three cores, with no UDP and 90 descriptors, each survived two such faults. The verdict has been rebuilt since, but we cannot show that this cured it, so [it is open](crowded-dials-ended-a-job-once.md).
