@@ -257,7 +257,7 @@ void Peer::give_up() {
   own_end_ = standing.news == Standing::News::kNone ? Outcome::of(launchers_failure(line))
                                                     : standing.outcome;
   own_end_->exit_code = kExitLostMachine;
-  is_job_lost_ = !standing.may_run_elsewhere;
+  is_job_lost_ = !standing.may_have_run_elsewhere;
 }
 
 Ending Peer::conclude() {

@@ -20,8 +20,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, keeper, reaches, card, ticket, orig
                                    age_ns, longest_grace_ns, stamp_ns, your_stamp_ns, your_ticket,
                                    backed_ago_ns, attempt, seed, phase, has_accepted,
                                    have_all_accepted, sees_it_run, has_enough, may_run_elsewhere,
-                                   news, outcome, signal_stamps_ns, unheeded_signals,
-                                   ignored_signals, heeded_signals)
+                                   may_have_run_elsewhere, news, outcome, signal_stamps_ns,
+                                   unheeded_signals, ignored_signals, heeded_signals)
 
 namespace launch {
 

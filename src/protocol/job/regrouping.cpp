@@ -221,7 +221,8 @@ void Regrouping::advance(Time now) {
     if (standing) own_.reaches = std::min(own_.reaches, keeper);
     own_.sees_it_run |= standing && standing->phase != Phase::kWaiting;
   }
-  own_.may_run_elsewhere = may_run_elsewhere(now);
+  own_.may_run_elsewhere = may_run_elsewhere(now, false);
+  own_.may_have_run_elsewhere = may_run_elsewhere(now, true);
   if (own_.sees_it_run) waiting_since_ = now;
   if (own_.reaches != config_.self) leading_since_ = now;
   const bool is_plan_due =
@@ -246,12 +247,15 @@ void Regrouping::advance(Time now) {
 }
 
 // Only the lowest keeper in reach hears all the others.
-bool Regrouping::may_run_elsewhere(Time now) const {
+bool Regrouping::may_run_elsewhere(Time now, bool counts_the_gone) const {
   if (plan_.attempt < 0 || plan_.attempt == config_.restarts || !may_restart_) return false;
-  if (own_.reaches != config_.self) return peers_[own_.reaches].standing.value().may_run_elsewhere;
+  if (own_.reaches != config_.self) {
+    const Standing& lowest = peers_[own_.reaches].standing.value();
+    return counts_the_gone ? lowest.may_have_run_elsewhere : lowest.may_run_elsewhere;
+  }
   std::int32_t unheard = 0;
   for (KeeperId keeper = 0; keeper < std::ssize(peers_); ++keeper)
-    unheard += !fresh_standing(keeper, now) && !peers_[keeper].is_gone;
+    unheard += !fresh_standing(keeper, now) && (counts_the_gone || !peers_[keeper].is_gone);
   return unheard >= config_.machines;
 }
 

@@ -59,10 +59,11 @@ struct Standing {
   Phase phase = Phase::kWaiting;
   bool has_accepted = false;
   bool have_all_accepted = false;
-  bool sees_it_run = false;         // here, or on a keeper that it hears
-  bool has_enough = false;          // keepers for the next plan, once the old ranks must be gone
-  bool may_run_elsewhere = false;   // enough keepers for that are out of reach, and may live
-  std::int64_t backed_ago_ns = -1;  // negative if it was never known to be backed
+  bool sees_it_run = false;        // here, or on a keeper that it hears
+  bool has_enough = false;         // keepers for the next plan, once the old ranks must be gone
+  bool may_run_elsewhere = false;  // enough keepers for that are out of reach, and may live
+  bool may_have_run_elsewhere = false;  // the same, though they may be gone by now
+  std::int64_t backed_ago_ns = -1;      // negative if it was never known to be backed
   News news = News::kNone;
   Outcome outcome;                               // if there is news
   std::map<int, std::int64_t> signal_stamps_ns;  // when it last had SIGUSR1 and SIGUSR2
@@ -148,7 +149,7 @@ class Regrouping {
   bool do_all_machines(Time now, bool (*condition)(const Standing&)) const;
   Duration time_for_old_ranks(bool is_only_the_suspect_missing) const;
   Duration term_for(Duration grace) const;
-  bool may_run_elsewhere(Time now) const;
+  bool may_run_elsewhere(Time now, bool counts_the_gone) const;
   void note_backing(Time now);
   bool is_any_machine_in_doubt(Time now) const;
   Time signalled_at(KeeperId keeper, int signal) const;

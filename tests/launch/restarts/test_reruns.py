@@ -123,6 +123,20 @@ class OverSsh(ssh_hosts.SshTest):
         self.assertEqual(new.process.wait(120), 0, new.err)
         self.assertFalse(is_alive(processes.Pid(line.split()[1])), OVERLAP)
 
+    def test_a_keeper_does_not_take_the_port_of_its_dead_front(self):
+        hosts = ",".join(map(network.address, range(2)))
+        old = self.start_command(*self.network.on(0), SLUICE, "run", "--hosts", hosts, "-n", 2,
+                                 "--first-port", 7000, "--grace", 0, *JOB[2:])
+        ranks = old.wait_ready(2)
+        keeper = processes.Pid(processes.status(ranks[0][1])["PPid"])
+        processes.send_signal([keeper], signal.SIGSTOP)  # so its attempt ends after the front
+        processes.send_signal([rank for rank, _ in ranks.values()], signal.SIGKILL)
+        old.process.kill()
+        old.process.wait()
+        time.sleep(3)  # for its agent to finish
+        processes.send_signal([keeper], signal.SIGCONT)
+        wait_until(lambda: "sluice-keeper" not in self.processes().values(), "the keepers to leave")
+
     def lose_front_beside_a_frozen_host(self, job):
         _, rank = self.start_old_job(job)
         time.sleep(1)  # for the front's sweeper to start its pulse

@@ -5,6 +5,7 @@ import json
 import time
 
 import network
+import processes
 import ssh_hosts
 from harness import subject, wait_until
 from job_test import SLUICE
@@ -46,3 +47,19 @@ class OverSsh(ssh_hosts.SshTest):
         lost = {"machine": 1, "host": network.address(1), "attempt": 0}
         self.assertEqual(status["lost_machines"], [lost])
         self.assertGreater(status["elapsed_ms"] / 1000, least_age - 1)
+
+
+class UnderJoin(ssh_hosts.HostsTest):
+    def test_a_machine_that_was_cut_off_does_not_claim_to_know_the_jobs_end(self):
+        job = ("-n", 2, "--restarts", 1, "--spares", 1, "--grace", 0, subject(), "until", "stop")
+        runs = [self.start_node(host, 2, 7000, *job, host=network.address(0),
+                                under=self.network.on(host)) for host in range(3)]
+        runs[1].wait_ready(1)
+        watch = self.start_command(*self.network.on(1), SLUICE, "status", "--watch")
+        wait_until(lambda: watch.out, "the first status")
+        self.plug(1, "out")
+        processes.wait_until(lambda: runs[2].lines("ready "), 150, "the restart")
+        (self.directory / "stop").touch()
+        self.assertEqual((runs[0].code, runs[2].code), (0, 0))
+        self.plug(1, "in")
+        self.assertEqual(watch.process.wait(150), 1, watch.err)
