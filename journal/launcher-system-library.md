@@ -9,5 +9,5 @@ show up in the peer's figures.
 
 **What went wrong.** Under heavy load a test that made rank 2 fail saw rank 1 blamed. MPICH in rank 1
 aborted with an error of its own, most likely on finding its peer gone, and that reached machine 0
-first. An abort with one of MPICH's error codes now waits two seconds for a better cause; an
+first. An abort with one of MPICH's error codes now waits [six seconds](bugs/held-exit-loses-the-blame.md) for a better cause; an
 `MPI_Abort` with an ordinary code does not wait.

@@ -56,6 +56,13 @@ class SystemLibrary(LaunchTest):
                 for run in runs:
                     self.assert_fatal(run, "rank 2", code=code)
 
+    def test_a_rank_that_has_exited_is_blamed_before_one_that_got_an_error_from_it(self):
+        os.mkfifo(self.directory / "turn")
+        script = ("[ $PMI_RANK = 1 ] && { read < turn; exit 3; }; exec 20> turn; "
+                  "echo cmd=abort exitcode=473550351 >&$PMI_FD; sleep 0.2; echo >&20; sleep 1000")
+        for run in self.start_nodes(2, "-n", 2, *SYSTEM, "--grace", 0, "bash", "-c", script):
+            self.assert_fatal(run, "rank 1", code=3)
+
     def test_an_mpi_error_ends_the_job(self):
         run = self.start("-n", 3, "--local-nodes", 3, *SYSTEM, "--grace", 0, subject(), "misuse")
         self.assert_fatal(run, "rank 2")
