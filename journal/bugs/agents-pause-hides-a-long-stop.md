@@ -6,8 +6,11 @@
 
 **Cause.** Only the agent judges a rank, by the age of its latest heartbeat. A rank that wakes first overwrites that.
 
-**Still open.** No fix was built. The rank would have to judge the gap between its own heartbeats afterwards. It can tell a stop from a wait for a processor only where the kernel keeps
-those times, and elsewhere it would end jobs on an overloaded host that now run on. A job that outlives such a stop loses nothing.
+**Still open. No fix was built, since the one in sight would end healthy jobs.** The agent sees nothing while it is paused, so the rank would have to judge the gap between its own heartbeats afterwards.
+It must leave out its waits for a processor, which today [are only a delay](cpu-quota-kills-job.md), and knows those only from the kernel's count. That count is too low on an overloaded host:
+[we measured](starved-agent-kills-job.md) a gap of 35.1 s of which only 22.8 s were counted. A rank would take the other 12.3 s for a stop, and end its job.
+
+That argues against this fix, and does not prove that there is none. A rank might judge only a gap with next to no counted wait, which has not been tried. A job that outlives such a stop loses nothing.
 
 **Test.** Expected to fail, in `tests/fault/test_open_verdict.py`:
 `test_a_rank_is_stopped_too_long_while_its_agent_pauses`.

@@ -10,7 +10,10 @@
 a machine probes out of turn. The job then ran on in 12 of 12 runs.
 
 **Still open** on half that rate, which leaves each machine 21 kbit/s. There the links' own pings and trains fill UDP's queue, until a round trip takes 12 s and one link loses ten seconds of pings in a row.
-Fewer pings would cure that, but behind a deep queue that others fill they would leave too few chances for an answer. A second tester saw it in 4 of 4 runs where TCP's queue took 5 s or more each way, so that no dial lived to be answered.
+A second tester saw it in 4 of 4 runs where TCP's queue took 5 s or more each way, so that no dial lived to be answered.
+
+**A fix for that was tried, and failed.** We expected fewer pings to cure it. With a quarter as many while answers come late, no link was silent for too long, but 5 of 5 jobs ended with "took no data" after 33 to 36 s.
+Without the change 4 of 5 ended, all with "was silent". So the stall needs a cure as well, and none is known. Fewer pings would also leave too few chances for an answer behind a deep queue that others fill.
 
 **Test.** `LinkVerdict.AQueueThatHoldsOnlyTcpIsOnlyDelay`, and `test_udp_has_a_queue_of_its_own` in `tests/fault/test_verdict.py`.
 Expected to fail, in `tests/fault/test_open_verdict.py`:

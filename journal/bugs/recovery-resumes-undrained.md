@@ -11,9 +11,10 @@ and that machine had not stopped meanwhile. No message was harmed.
 So no fan-in can confirm within 100 ms that it has stopped and that its messages have arrived. Nor may the job be ended, since the cut is short. A recovery must therefore resume unconfirmed, as by default, or late, as with `--recovery strict`.
 
 **The fix was tried, by running with `--recovery strict`.** This bug's test then passed, in 2 of 2 runs. But with one idle machine of eight frozen for 0.3 s, a recovery took 292 and 297 ms, against 28 and 38 ms by default.
-Among a thousand busy machines some are nearly always frozen, so that default would break the 100 ms in ordinary runs, with no cut at all. The incomplete drain harms no message, since order rests on sequence numbers. So the default stays.
+So with that default, any machine that freezes for 0.1 s during a recovery breaks the 100 ms, with no cut at all. How often that happens among a thousand machines was not measured in this trial. The incomplete drain harms no message, since order rests on sequence numbers. So the default stays.
 
-None of that covers RDMA reads and bytes behind a full window on a sound network. Draining those has not been tried.
+**What is proved** is only that the two promises conflict while a machine is cut off or frozen. The drain by itself can be kept, and `--recovery strict` keeps it for the machines that the fence leaves out.
+**Neither an argument nor an attempt** covers RDMA reads and bytes behind a full window on a sound network. They are not drained with either setting.
 
 **Test.** Expected to fail, in `tests/fault/test_open_recovery.py`:
 `test_does_not_resume_while_messages_are_in_flight`.
