@@ -301,7 +301,7 @@ class MachineScript {
                 any_duration(),
                 {any_duration(), any_duration()},
                 byte() % 4,
-                {static_cast<Stall::Kind>(byte() % 5), any_machine(), any_duration()}};
+                {static_cast<Stall::Kind>(byte() % 6), any_machine(), any_duration()}};
     }
     put_list(body, answer);
     return body;

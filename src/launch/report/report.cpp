@@ -14,9 +14,9 @@ Json describe(const Stall& stall, const Report& report) {
   if (stall.kind == Stall::Kind::kNone) return nullptr;
   Json json = describe_machine(stall.node, report);
   json["kind"] = stall.kind == Stall::Kind::kTimer   ? "timer"
-                 : stall.kind == Stall::Kind::kLink  ? "link"
+                 : stall.kind == Stall::Kind::kDrain ? "drain"
                  : stall.kind == Stall::Kind::kAlert ? "alert"
-                                                     : "drain";
+                                                     : "link";
   json["ms"] = milliseconds(stall.length);
   return json;
 }

@@ -30,6 +30,13 @@ void FanIn::begin(std::uint64_t epoch, Time now) {
   due_ = now + limits_.timeout_at_height(tree_.height());
 }
 
+std::optional<NodeId> FanIn::silent_child() const {
+  for (std::size_t index = 0; index < children_.size(); ++index) {
+    if (!children_[index] || children_[index]->body.epoch < epoch_) return tree_.children()[index];
+  }
+  return std::nullopt;
+}
+
 // Returns whether the evidence is final.
 bool FanIn::gather(const Evidence& own) {
   Evidence gathered = own;

@@ -50,6 +50,8 @@ class FanIn {
   bool advance(const Evidence& own, Time now);
   const Evidence& subtree() const { return subtree_; }
   Time deadline() const;
+  // One that has sent nothing in this recovery.
+  std::optional<NodeId> silent_child() const;
 
  private:
   bool gather(const Evidence& own);

@@ -126,13 +126,17 @@ void Recovery::on_report(NodeId from, ConstBytes body, Time now) {
     other_root_report_ = std::move(report);
   } else {
     if (fan_in.on_report(from, std::move(report)) && is_stopped() && head.epoch == epoch_) {
-      const Duration allowed = limits_.timeout_at_height(fan_in.tree().height() - 1);
-      const Duration waited = now - std::min(answered_at_, now);
-      events_.stall.keep_weightier({Stall::Kind::kLink, from, waited - allowed});
+      blame_child(fan_in, from, now);
     }
     if (head.tree == 0) timing_.on_report_from(from, now);
   }
   hear_of_stop(head.epoch, from, now);
+}
+
+void Recovery::blame_child(const FanIn& fan_in, NodeId child, Time now) {
+  const Duration allowed = limits_.timeout_at_height(fan_in.tree().height() - 1);
+  const Duration waited = now - std::min(answered_at_, now);
+  events_.stall.keep_weightier({Stall::Kind::kLink, child, waited - allowed});
 }
 
 // Each superior sends every resume, in order. The first copy counts.
@@ -283,6 +287,10 @@ void Recovery::resume(Time now) {
   events_.last_machine_silence = {silence.length(), std::max(now - silence.ended(), Duration{})};
   events_.stall.keep_weightier({Stall::Kind::kTimer, self_, own_stall_});
   blame_own_side_of_a_cut(now);
+  // The other tree may end a long wait just before a child's report would have.
+  if (const FanIn* root = as_root(); root && !fence_.has_machine(self_)) {
+    if (const auto child = root->silent_child()) blame_child(*root, *child, now);
+  }
   timing_.add(events_, now);
 }
 
@@ -291,7 +299,7 @@ void Recovery::resume(Time now) {
 void Recovery::blame_own_side_of_a_cut(Time now) {
   const Duration cut_off = outnumbered_at_ - stopped_at_, whole = now - stopped_at_;
   if (as_root() && 2 * cut_off > whole) {
-    events_.stall.keep_weightier({Stall::Kind::kLink, self_, whole});
+    events_.stall.keep_weightier({Stall::Kind::kCutOff, self_, whole});
   }
 }
 

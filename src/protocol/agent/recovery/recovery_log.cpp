@@ -21,6 +21,8 @@ std::size_t bucket_of(Duration time) {
 // A machine that stalls also delays its link and its data, so the more direct evidence counts more.
 Duration weight(const Stall& stall) {
   if (stall.kind == Stall::Kind::kTimer) return stall.length * 4;
+  // Parents on that side wait for their children a little longer than their root does.
+  if (stall.kind == Stall::Kind::kCutOff) return stall.length * 13 / 4;
   return stall.length * (stall.kind == Stall::Kind::kDrain ? 2 : 3);
 }
 

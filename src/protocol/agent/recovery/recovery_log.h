@@ -20,10 +20,11 @@ inline constexpr Duration kSimultaneous = std::chrono::milliseconds(10);
 struct Stall {
   enum class Kind : std::int32_t {
     kNone,
-    kTimer,  // the machine's own timer fired this late
-    kLink,   // its report or stop got out, or an alert or the resume got in, this much too late
-    kDrain,  // its data reached a neighbour this long after that one had stopped
-    kAlert,  // its alert took this long to reach a root, by whose fault is not known
+    kTimer,   // the machine's own timer fired this late
+    kLink,    // its report or stop got out, or an alert or the resume got in, this much too late
+    kDrain,   // its data reached a neighbour this long after that one had stopped
+    kAlert,   // its alert took this long to reach a root, by whose fault is not known
+    kCutOff,  // it is a root, and waited this long on the smaller side of a cut
   };
   Kind kind = Kind::kNone;
   NodeId node = 0;
