@@ -1,5 +1,7 @@
 # A path that passes no data is found late behind a deep queue
 
+**Found by.** The developers, as the rest of a bug that they had fixed.
+
 **How it showed.** This is what remains of [dead-path-beside-congestion](dead-path-beside-congestion.md). If the path that drops long
 packets is itself congested, the error comes 20 s after the congestion has gone, or after five minutes.
 

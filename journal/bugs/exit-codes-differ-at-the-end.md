@@ -1,5 +1,7 @@
 # A cut at the very end leaves machines with different exit codes
 
+**Found by.** The developers, by reading.
+
 **How it showed.** It was read in the code, and no document said so. We then cut one of three machines off for good after its rank had exited, while
 rank 0 still ran. The other two exited with 0. The third failed after 20 s (its code is now 75), and said that machine 0 was silent.
 

@@ -1,5 +1,7 @@
 # A long cut that heals is survived where it looks like short faults
 
+**Found by.** The developers, as the cost of two fixes.
+
 **How it showed.** It came with the fixes of [short-faults-add-up](short-faults-add-up.md) and of [the cold start](../cold-start.md). A path is cut for 13 s while both of its machines pause for 6 s. Or it is cut for 15 s from
 before the job's links are up. The job goes on, where P6 demands that it fail.
 

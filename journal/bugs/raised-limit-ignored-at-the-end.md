@@ -1,5 +1,7 @@
 # A raised silence limit does not hold at a job's end
 
+**Found by.** The history does not say. It was first recorded in `85b3ab4d`.
+
 **How it showed.** With `--silence-limit 30s`, a cut of 15 s as the job ends makes one machine of a successful job exit with 1.
 With `off` that machine hangs. With `off`, a machine that is cut off for 6 s while a rank dies elsewhere never hears of it.
 

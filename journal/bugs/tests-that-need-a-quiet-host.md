@@ -9,7 +9,3 @@
 | An idle agent's 1% of a core, beside compilers (K108) | It makes the same 35 wake-ups a second, but each is charged up to four times as much. Without compilers it takes under 0.4%. |
 | A fuzzer, in one run and not the next (K119) | What it finds would be a new bug. That its runs differ is none. |
 | The simulator's seed 98785219 (K119) | No link uses the pair that is cut, so the job goes on, and the checker wrongly demanded its end within 30 s. [That check is replaced](../rare-seeds.md), and the seed passes. The three seeds that made "one in eight million" were [a bug](idle-path-cut-told-late.md), and pass. |
-| A process that seemed to outlive its job (K121) | We infer that [the test's own list was wrong](../steady-tests.md#two-failures-of-the-rigs): it could miss an older orphan, or follow an id to another test's process. Both flaws were real and are mended. |
-| `launch.hydra_silence` (K120) | Its output was lost. Its one later failure had met every assertion, and found [agents that had not yet left](../steady-tests.md#agents-that-outlive-another-launcher) when a failed `mpiexec` exited. No order of those exits is promised. |
-
-The last two rows rest on inference. A process that stays for good, or a failed assertion of that test, would be a new bug.
