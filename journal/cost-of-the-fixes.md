@@ -43,4 +43,24 @@ The main job uses no windows, Fortran or GPU. What those fixes cost is in [their
 
 ## Fortran
 
+An independent tester built 14 outside programs with and without the options that `mpifort` adds at `1de659c8`, and took the user CPU seconds of one rank, alternately, three times each.
+The host was so busy that one binary's runs differed by up to half, so a ratio of 0.85 to 1.15 says nothing.
+
+| Program | With | Without | Ratio of the sums |
+|---|---|---|---|
+| NAS CG class A, `-O3` | 1.2 1.3 1.6 | 1.1 1.1 1.3 | 1.19 |
+| NAS MG class A, `-O3` | 1.4 1.9 2.2 | 1.3 1.4 1.5 | 1.31 |
+| NAS FT class A, `-O3` | 2.8 1.9 2.1 | 2.4 2.1 2.3 | 1.02 |
+| NAS EP class A, `-O3` | 4.2 4.2 3.8 | 3.9 4.2 3.7 | 1.04 |
+| NAS LU class A, `-O3` | 22.0 23.3 21.0 | 22.1 20.8 21.9 | 1.02 |
+| NAS SP class A, `-O3` | 29.7 30.0 36.2 | 33.6 30.4 34.5 | 0.97 |
+| NAS BT class A, `-O3` | 35.4 36.4 40.3 | 34.0 35.9 33.6 | 1.08 |
+| CloverLeaf, `-O3 -march=native` | 1.2 0.9 1.1 | 1.3 1.2 0.9 | 0.93 |
+| SPECFEM2D, `-g -O2` | 3.3 3.8 2.9 | 2.8 3.5 3.1 | 1.06 |
+| OpenSWPC, gfortran 16, `-O2 -ffast-math` | 8.3 10.6 7.7 | 6.3 8.0 7.3 | 1.23 |
+| CaNS, `-O3` (one `use` added) | 2.6 3.0 2.5 | 2.2 2.4 2.4 | 1.15 |
+| SPECFEM3D, `-g -O2` | 15.0 14.9 14.6 | 14.4 16.8 16.2 | 0.94 |
+| AxiSEM, `-O3 -march=native` | 8.7 7.7 5.9 | 7.9 5.7 6.1 | 1.13 |
+| WaveQLab3D, `-O5` | 4.6 3.9 2.3 | 3.5 2.5 2.8 | 1.23 |
+
 `-fno-tree-pta` can keep a stencil from being vectorised, which made one [2.5 to 5 times slower](bugs/nas-cg-is-wrong-with-gfortran-16.md).

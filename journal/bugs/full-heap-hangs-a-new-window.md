@@ -7,8 +7,8 @@
 **Cause.** A window's communicator is made before its ranks can agree on an error. The default error handler of files, and the list of open files, were allocated at their first use, outside the `try` that reports errors.
 
 **Fix.** A rank that finds no memory where it cannot tell the others fails the job, as it already did for files (`JointCall::run_or_fail_job`). `MPI_Init` makes the handler and the list.
-The other objects in `src/mpi` that are made at their first use were not tried on a full heap.
+An independent tester of this fix tried 27 other first calls on a full heap, and found [one more](full-heap-aborts-the-tool-interface.md).
 
-**Test.** `a_new_window_leaves_no_rank_waiting`, which fails each allocation in turn, and `the_first_file_call_returns_an_error`, in `mpi.library.CollectivesWithoutMemory`.
+**Test.** `a_new_window_leaves_no_rank_waiting`, which fails each allocation in turn, and `the_first_file_call_returns_an_error`, in `mpi.CollectivesWithoutMemory`.
 
 **Cost.** Such a job ends, where a smaller window might have served.

@@ -26,9 +26,18 @@ Tools& tools() {
 constinit sluice_tool_object all_handles;
 
 template <class Body>
+int under_lock(const Body& body) {
+  try {
+    const std::lock_guard lock(tools().mutex);
+    return body();
+  } catch (const std::bad_alloc&) {
+    return MPI_T_ERR_MEMORY;
+  }
+}
+
+template <class Body>
 int if_started(const Body& body) {
-  const std::lock_guard lock(tools().mutex);
-  return tools().starts > 0 ? body() : MPI_T_ERR_NOT_INITIALIZED;
+  return under_lock([&] { return tools().starts > 0 ? body() : MPI_T_ERR_NOT_INITIALIZED; });
 }
 
 int answer(int code) {
@@ -63,10 +72,11 @@ extern "C" [[gnu::visibility("default")]] sluice_tool_object* const MPI_T_PVAR_A
     &all_handles;
 
 SLUICE_MPI(T_init_thread)(int required, int* provided) {
-  const std::lock_guard lock(tools().mutex);
-  ++tools().starts;
-  if (provided) *provided = std::clamp(required, MPI_THREAD_SINGLE, MPI_THREAD_MULTIPLE);
-  return MPI_SUCCESS;
+  return under_lock([&] {
+    ++tools().starts;
+    if (provided) *provided = std::clamp(required, MPI_THREAD_SINGLE, MPI_THREAD_MULTIPLE);
+    return MPI_SUCCESS;
+  });
 }
 
 SLUICE_MPI(T_finalize)() {
