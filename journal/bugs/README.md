@@ -46,6 +46,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A look at a log that is open for reading and writing prevents a restart](look-at-an-inherited-log-forbids-the-restart.md) |  | open |
 | [A flood in a queue of one jumbo frame ends a healthy job](jumbo-flood-kills.md) |  | open |
 | [Congestion alone ends a job behind a limit on packets](limit-on-packets-ends-a-healthy-job.md) |  | open |
+| [A loss of long packets for 9.5 s once ended a job that had few descriptors and no UDP](crowded-dials-ended-a-job-once.md) | K123 | open |
 | [Restarts at a job's edges](restarts-at-the-edges.md) | K30 | open |
 | [Under another launcher, a stopped agent is left behind if its ranks are killed first](stopped-agent-outlives-its-ranks.md) | K32, K115 | open |
 | [Where Slurm allows no further step, rank 0's input still waits for the reader of the output](lent-input-waits-without-a-step.md) | K44 | open |
@@ -54,6 +55,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [`MPI_Init` can hang on a thread that a plugin's constructor waits for](init-hangs-beside-a-constructor.md) | K34 | open |
 | [A rank crashes if an allocation fails while OpenSSL starts](openssl-crashes-without-memory.md) | K35 | open |
 | [With `LD_AUDIT`, a library with much thread-local storage cannot be loaded](recipe-breaks-large-static-tls.md) | K36 | open |
+| [A file's new thread ends a rank whose heap is full](full-heap-aborts-a-new-thread.md) |  | open |
 | [A path that passes no data is found late behind a deep queue](dead-path-behind-a-deep-queue.md) | K68, K83 | open |
 | [A machine's own pauses put an error off beyond 30 s](error-late-after-own-pauses.md) | K69 | open |
 | [Under another launcher, a second fault can put the error of a lost agent's ranks beyond 30 s](lost-agents-ranks-miss-the-30-s.md) | K70 | open |
@@ -82,9 +84,11 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A program that Sluice's `mpicc` has built can run on MPICH](mpicc-program-runs-on-mpich.md) |  | open |
 | [Some memory does not follow from the job's size](memory-outside-the-sum.md) | K94 | open |
 | [`MPI_Init` started the program's OpenSSL before the program had set it up](programs-openssl-started-too-early.md) | K96 | open |
+| [A test of silent processes under MPICH's `mpiexec` failed once, and nobody knows why](hydra-silence-failed-once.md) | K120 | open |
 | [No restart follows a shutdown that a rank answers first with MPI_Abort](abort-in-a-shutdown-is-not-restarted.md) |  | fixed |
 | [No restart followed a shutdown that the program answered with MPI_Abort on another host, or under `--join`](abort-in-a-shutdown-still-not-restarted.md) |  | fixed |
 | [Output is lost once the front has gone, or has been away for 10 minutes](absent-front-loses-output.md) | K24 | fixed |
+| [A test's agent got a SIGKILL that was meant for another process](agent-killed-through-a-stale-id.md) | K129 | fixed |
 | [`mpi_minimum_memory_alignment` was ignored](alignment-hint-ignored.md) |  | fixed |
 | [mpifort refuses an allocated pointer if any dummy pointer is aimed at a component](allocated-pointer-is-refused-beside-a-view.md) |  | fixed |
 | [A legal alltoall between interleaved fields copies its whole input](alltoall-of-interleaved-fields-copies-its-input.md) |  | fixed |
@@ -171,6 +175,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A short freeze excused a long cut](freeze-excuses-a-cut.md) | K109 | fixed |
 | [A frozen rank's file lock held up the next attempt](frozen-ranks-file-lock-blocks-the-restart.md) |  | fixed |
 | [On a full Btrfs, a failed `MPI_File_write_shared` does not put the pointer back](full-disk-leaves-a-hole-at-the-shared-pointer.md) |  | fixed |
+| [`MPI_T_init_thread` aborted a rank whose heap was full](full-heap-aborts-the-tool-interface.md) |  | fixed |
 | [A full heap on one rank hung `MPI_Win_create`, and aborted the first file call](full-heap-hangs-a-new-window.md) |  | fixed |
 | [A log whose disk was full for a while had a glued line, and no word of its gap](full-log-gets-a-silent-gap.md) |  | fixed |
 | [`MPI_Get_accumulate` refused an origin that was shorter than the target](get-accumulate-short-origin.md) |  | fixed |
@@ -260,6 +265,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under mpif.h, a dummy pointer that was given points%y sent other elements](pointer-dummy-given-a-component-sends-other-elements.md) |  | fixed |
 | [Under mpif.h, a pointer to a component of an allocatable array sent other elements](pointer-into-allocatable-points-sends-other-elements.md) |  | fixed |
 | [`-ppn N` gave a host N ranks for each time that it was named](ppn-counts-a-repeated-host-twice.md) |  | fixed |
+| [Two tests took another process for one that had outlived their job](process-seemed-to-outlive-its-job.md) | K121 | fixed |
 | [A short cut of a rack with a root was laid to a sound machine outside it](rack-cut-blames-a-sound-machine.md) |  | fixed |
 | [With a raised silence limit, a killed front's job outlasted its rerun's wait](raised-limit-outlasts-the-reruns-wait.md) |  | fixed |
 | [A rank that could not be killed held a failed job for ever](rank-in-a-hung-file-system-hangs-the-job.md) |  | fixed |
@@ -406,12 +412,12 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A job is refused if another user has taken its report's name](reports-name-is-taken.md) | K86 | no bug |
 | [An empty inbox looks full while its reader rewinds it](rewind-makes-an-inbox-look-full.md) | K127 | no bug |
 | [Loads and stores in a shared window go on during a recovery and after a failure](shared-window-goes-on-after-a-failure.md) | K22 | no bug |
-| [A signal could hit a process that had got the id of one of ours](signal-hits-a-reused-id.md) | K85, K129 | no bug |
+| [A signal could hit a process that had got the id of one of ours](signal-hits-a-reused-id.md) | K85 | no bug |
 | [Some jobs cannot be restarted](stated-limits-of-restarts.md) | K100 | no bug |
 | [A stray store can change a message in transit](stray-store-into-a-message.md) | K19 | no bug |
-| [Tests that ask for more than is promised can fail on a crowded host](tests-that-need-a-quiet-host.md) | K107, K108, K119, K120, K121 | no bug |
+| [Tests that ask for more than is promised can fail on a crowded host](tests-that-need-a-quiet-host.md) | K107, K108, K119 | no bug |
 | [A user's `srun sluice run` fails although a spare has saved the job](users-srun-fails-after-a-restart.md) |  | no bug |
 | [The job's protection is no better than its secret](what-the-secret-rests-on.md) | K80, K81, K84 | no bug |
 | [A test that sends 9.4 MiB to a busy rank fails with small rings](wide-machine-has-less-slack.md) | K128 | no bug |
 
-K123 has no state, since it has not been reproduced. K120 and K121 rest on inference, which their second reader did not accept. K129 has had no second reader. From K103 on, they are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.
+The causes of K121 and K129 are inferred, and K120 and K123 have not been reproduced. From K103 on, the numbers are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.
