@@ -139,12 +139,18 @@ class Procedures(SourcesTest):
             "p => spare\np => values\n" + RECEIVE("p"),
             SCALAR("q", "nullify (q)\nq => values(1)\n"),
             SCALAR("q => spare(1)", "q => values(1)\n"),
+            SCALAR("q => spare(1)", "if (post /= 0) call tick\nq => values(1)\n"),
+            SCALAR("q => spare(1)", "q => values(1)\nif (post /= 0) call tick\n"),
+            EACH("if (k == 2) exit\n" + SCALAR("q => spare(1)", "q => values(1)\n")),
         )
 
     def test_a_copy_works_if_a_scalar_pointer_may_have_another_target(self):
         self.assert_all_right(
             SCALAR("q", "q => values(1)\ncall aim_at_first(q)\n"),
             SCALAR("q => spare(1)", "if (post /= 0) q => values(1)\n"),
+            SCALAR("q => spare(1)", "if (post == 0) goto 9\nq => values(1)\n9 continue\n"),
+            SCALAR("q => spare(1)", "do k = 1, post\nq => values(k)\nend do\n"),
+            SCALAR("q => spare(1)", "select case (post)\ncase (1)\nq => values(1)\nend select\n"),
             rest=SEND,
         )
 

@@ -69,13 +69,27 @@ function forget_target(name) {
 function may_point_elsewhere(name) { return name in jumps_before_other_target && jumps_before_other_target[name] < jumps }
 
 $1 ~ /^(if|else|goto|switch|return;?|#pragma)$/ { jumps++ }
+
+# A pointer may have its initial target again wherever its last assignment can have been skipped: after
+# the branch or loop in which that lies, and at the label of a jump from before it.
+/ goto [^ ]+;$/ && !($NF in line_of_first_jump) { line_of_first_jump[$NF] = NR }
+NF {
+  indentation = match($0, /[^ ]/)
+  while (branches && indentation <= indentation_of_branch[branches]) branches--
+  label = $1 ~ /:;$/ ? before($1, ":") ";" : ""
+  for (name in line_of_assignment) {
+    if (branches < branches_at_assignment[name] || $1 ~ /^(case|default:;)$/ && branches == branches_at_assignment[name] ||
+        label in line_of_first_jump && line_of_first_jump[label] < line_of_assignment[name]) delete target_of[name]
+  }
+  if ($1 ~ /^(if|else|switch|while|for)$/) indentation_of_branch[++branches] = indentation
+}
 (declared = $1 == "static" && / = / ? before($0, " = ") ";" : $0) !~ / = / &&
     declared ~ /^ .*(struct array[0-9][^ ]*|[*&]|restrict|[*] volatile) [^ ]+;$/ {
   gsub(/.* |;/, "", declared)
   holds_address[declared] = 1
   delete target_of[declared]
   delete jumps_before_other_target[declared]
-  if (/ = .*&/) forget_target(declared)
+  if (/ = .*&/) has_initial_target[declared] = 1
 }
 # An asynchronous scalar pointer has a cast even where it is assigned.
 function assigned_name(    text) {
@@ -87,6 +101,10 @@ function assigned_name(    text) {
 }
 / = / && assigned_name() in holds_address {
   name = assigned_name()
+  if (name in has_initial_target) {
+    line_of_assignment[name] = NR
+    branches_at_assignment[name] = branches
+  }
   if (/ = 0B;$/) delete target_of[name]
   else if (!may_point_elsewhere(name) && (place = dummy_of(assigned_address(), name !~ /^D\./))) target_of[name] = place
   else forget_target(name)
@@ -105,3 +123,4 @@ function passes_address_of(name,    addresses, at) {
 }
 
 /^}/ { split("", holds_address); split("", target_of); split("", jumps_before_other_target) }
+/^}/ { split("", has_initial_target); split("", line_of_assignment); split("", line_of_first_jump) }
