@@ -345,6 +345,12 @@ class CollectivesWithoutMemory(unittest.TestCase):
     def test_atomic_mode_is_set_on_all_ranks_or_on_none(self):
         self.fail_each_allocation_of("set_atomicity")
 
+    def test_atomic_mode_leaves_the_ranks_in_step_if_the_heap_stays_full(self):
+        self.fail_each_allocation_of("set_atomicity-lasting")
+
+    def test_a_refused_accumulate_has_added_nothing(self):
+        self.run_case("accumulate")
+
     def test_a_rank_that_cannot_word_anothers_failure_stays_in_step(self):
         self.run_case("hears", cwd=scratch_folder(self.addCleanup))
 

@@ -115,7 +115,9 @@ void wait_to_update(PartControl& control);
     }
     // A copy must not overtake this rank's accumulates.
     if (window.account.batches > 0) await_server(name, window, rank);
-    perform_here(access, part, place);
+    // The request comes first, so that a call without memory for it has changed nothing.
+    if (request) *request = finished_request(name, window);
+    return perform_here(access, part, place);
   }
   if (request) *request = finished_request(name, window);
 }

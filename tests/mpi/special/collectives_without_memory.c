@@ -324,13 +324,16 @@ static void changes_file(const char* call, int short_rank, int allowed) {
   MPI_Info_set(hints, "cb_nodes", "2");
   MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
   int code = MPI_ERR_ARG;
-  if (rank == short_rank) mallocs_before_failure = allowed;
+  const int lasts = strcmp(call, "set_atomicity-lasting") == 0;
+  int* const counter = lasts ? &mallocs_before_none_is_left : &mallocs_before_failure;
+  if (rank == short_rank) *counter = allowed;
   if (strcmp(call, "open") == 0) code = MPI_File_open(WORLD, "out", MPI_MODE_RDWR, hints, &other);
   if (strcmp(call, "set_info") == 0) code = MPI_File_set_info(file, hints);
-  if (strcmp(call, "set_atomicity") == 0) code = MPI_File_set_atomicity(file, 1);
+  if (strcmp(call, "set_atomicity") == 0 || lasts) code = MPI_File_set_atomicity(file, 1);
   if (strcmp(call, "window") == 0) code = MPI_Win_allocate(8, 1, hints, WORLD, &base, &window);
-  if (mallocs_before_failure >= 0) puts("needs no more");
-  mallocs_before_failure = -1;
+  const int needs_no_more = *counter >= lasts;
+  *counter = -1;
+  if (needs_no_more) puts("needs no more");
   MPI_Info_free(&hints);
   int code_of_short_rank = class_of(code);
   if (text_has(MPI_Bcast(&code_of_short_rank, 1, MPI_INT, short_rank, WORLD),
@@ -353,6 +356,28 @@ static void first_file_call(int is_delete) {
   const int code = is_delete ? MPI_File_delete("out", MPI_INFO_NULL) : MPI_File_sync(file);
   mallocs_before_none_is_left = -1;
   CHECK(code != MPI_SUCCESS);
+}
+
+static void accumulates_once(void) {
+  const long one = 1;
+  long* sum;
+  MPI_Win window;
+  MPI_Request request;
+  MPI_Win_allocate(sizeof *sum, 1, MPI_INFO_NULL, MPI_COMM_SELF, &sum, &window);
+  MPI_Win_set_errhandler(window, MPI_ERRORS_RETURN);
+  *sum = 0;
+  MPI_Win_lock_all(0, window);
+  int code = MPI_ERR_NO_MEM;
+  for (int allowed = 0; class_of(code) == MPI_ERR_NO_MEM; ++allowed) {
+    mallocs_before_none_is_left = allowed;
+    code = MPI_Raccumulate(&one, 1, MPI_LONG, 0, 0, 1, MPI_LONG, MPI_SUM, window, &request);
+    mallocs_before_none_is_left = -1;
+    CHECK(allowed > 0 || code != MPI_SUCCESS);
+  }
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_Win_unlock_all(window);
+  CHECK(*sum == 1);
+  MPI_Win_free(&window);
 }
 
 /* Rank 0 fails, and the short rank has no memory for the text that says so. */
@@ -396,6 +421,7 @@ int main(int argc, char** argv) {
   CHECK(argc >= 2 && size == 4);
   if (argc == 4) changes_file(argv[1], atoi(argv[2]), atoi(argv[3]));
   if (strncmp(argv[1], "first-", 6) == 0) first_file_call(strcmp(argv[1], "first-delete") == 0);
+  if (strcmp(argv[1], "accumulate") == 0) accumulates_once();
   if (strcmp(argv[1], "hears") == 0) hears_of_failure();
   if (strcmp(argv[1], "long") == 0) long_ones();
   if (strncmp(argv[1], "repeated", 8) == 0) repeated(argv[1][8] != '\0');

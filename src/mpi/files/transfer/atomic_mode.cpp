@@ -29,7 +29,10 @@ void AtomicMode::open_notes(CollectiveFileCall& call) {
     if (is_needed && !call.is_first_rank()) call.attempt([&] { notes_->open(); });
     call.agree();
   } catch (const Error& error) {
-    remove_hidden_file();
+    try {
+      remove_hidden_file();
+    } catch (const std::bad_alloc&) {  // all ranks must begin the next attempt without notes
+    }
     notes_.reset();
     // A lone rank may write a file in a folder that is not its own.
     if (ranks_ == 1 &&
