@@ -177,7 +177,7 @@ off_t lseek(int descriptor, off_t offset, int whence) {
 }
 
 static char hidden_copy[256];
-static int has_hidden_copy, is_hidden_copy_changed;
+static atomic_int has_hidden_copy, is_hidden_copy_changed;
 
 static int has_copy_of_hidden(int descriptor) {
   if (!faults.caches_hidden_files || kind_of(descriptor) != kHidden) return 0;
