@@ -11,6 +11,7 @@
 | took a displacement for `MPI_BOTTOM` from `loc` | The address reached MPI inside an array of integers | Any call that takes displacements in bytes brings the option |
 
 Looking for the first mistake elsewhere, we found that a binding was taken for the harmless procedure of its name, although another source may override it. Now every binding may reach MPI.
+An independent tester of this fix found the same for a procedure pointer with such a name. Every name that stands beside the type of such a pointer now counts as another's.
 
 **What failed.** The earlier test had all its cases in one source, which any one of them gave the option. Each new case has a source of its own.
 

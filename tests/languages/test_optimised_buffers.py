@@ -254,6 +254,14 @@ class LoneBuffers(SourcesTest):
         relay = "subroutine relay(b)\ninteger b(2)\ncall halo_init(b)\nend"
         self.check("call relay(b)", procedures=f"{HARMLESS}\n{relay}")
 
+    def test_a_procedure_pointer_has_the_name_of_a_harmless_procedure(self):
+        for attributes in "pointer", "pointer, save":
+            with self.subTest(attributes):
+                self.check(
+                    "init => starts\ncall init(b)",
+                    declarations=f"integer given\nprocedure(starts), {attributes} :: init",
+                )
+
     def test_another_source_overrides_a_harmless_binding(self):
         self.check(
             "call given%init(b)",

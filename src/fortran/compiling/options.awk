@@ -70,6 +70,11 @@ function may_keep_address(call, place) {
   }
 }
 
+# Any name on a line with the type of a procedure pointer may be one, or a dummy procedure.
+/\(\*<T[0-9a-f]+>\)/ {
+  for (at = split($0, names, /[^a-z0-9_$]+/); at > 0; at--) called_as[plain_name(names[at]), ""] = 1
+}
+
 function is_called_by(name, linked_name,    names, at) {
   for (at = names_for_callers(name, names); at > 0; at--) if (names[at] == linked_name) return 1
   return 0
