@@ -11,7 +11,6 @@
 **Test.** `test_a_root_that_is_cut_off_with_half_of_its_children_blames_no_sound_machine` in `tests/fault/test_fence.py`, and `SideOfACut` for racks of 33 and 512 machines.
 
 **What failed on the way.** With only that count, this test and the one for a silent child still named a sound machine in 3 of 48 runs. Both causes were races as the cut healed. A parent on the root's side waited a few milliseconds longer than the root,
-so a root's word against itself now weighs a twelfth more. And the other tree ended the recovery just before the silent child's report came, so nobody had measured that child. A root now also blames a child that is still silent when it resumes.
-None of 120 runs failed after that.
+so a root's word against itself now weighs a twelfth more. And the other tree ended the recovery just before the silent child's report came, so nobody had measured that child. A root now also blames a child that is still silent when it resumes, unless it has itself heard nobody.
 
 **Cost.** None. The count is made only once a recovery has taken 0.5 s.

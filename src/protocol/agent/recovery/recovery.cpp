@@ -287,8 +287,9 @@ void Recovery::resume(Time now) {
   events_.last_machine_silence = {silence.length(), std::max(now - silence.ended(), Duration{})};
   events_.stall.keep_weightier({Stall::Kind::kTimer, self_, own_stall_});
   blame_own_side_of_a_cut(now);
-  // The other tree may end a long wait just before a child's report would have.
-  if (const FanIn* root = as_root(); root && !fence_.has_machine(self_)) {
+  // The other tree may end a long wait just before a child's report would have. But a root that has
+  // heard nobody cannot hold that against a child.
+  if (const FanIn* root = as_root(); root && silence.length() <= FreezeWatch::kShortestCut) {
     if (const auto child = root->silent_child()) blame_child(*root, *child, now);
   }
   timing_.add(events_, now);
