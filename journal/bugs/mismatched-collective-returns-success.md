@@ -8,10 +8,11 @@ still returns `MPI_SUCCESS`. The job computes with wrong data, and may save it, 
 **Cause.** No message of the call shows the mistake, and the ledger of collectives is added up only in `MPI_Finalize`.
 
 **Fixed in part.** After a broadcast or scatter, the next `MPI_Barrier` on that intracommunicator is an allreduce of the communicator's own ledger, and fails on all ranks if that shows a disagreement.
-So a program that passes a barrier before it renames a checkpoint, as the manual says, never commits the wrong data, and learns of it then and not at its end. Whether a barrier does this follows from the calls alone, so all ranks agree on it.
+So a program that passes such a barrier before it renames a checkpoint usually learns of it then, and not at its end. Whether a barrier does this follows from the calls alone, so all ranks agree on it.
 The sums and the rule are those of `MPI_Finalize`. While a nonblocking collective is unfinished, the next barrier checks again.
 
-**Still open.** The call itself succeeds, and so does a save before any such barrier. The two entries above describe the attempts:
+**Still open.** The call itself succeeds, and so does a save before any such barrier. An independent tester showed that `MPI_Ibarrier` and a barrier on another communicator pass too,
+and so does one across which a nonblocking collective has finished on only some ranks. A separate sum for blocking calls would mend the last; it was not built. The two entries above describe the attempts:
 
 - A root that waits to hear of other roots hung a program that `bed7af62` runs rightly, so we undid that. Without waiting, its followers cannot tell another root's followers from slow ranks.
 - A stamp of 30 bits did not compile with GCC 12, and no fixed size rules out equal ones.

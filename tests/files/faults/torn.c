@@ -257,6 +257,35 @@ static void on_fuse_a_copy_with_the_same_inode_number_mends_nothing(void) {
   SUCCEEDS(MPI_File_close(&file));
 }
 
+static char long_name[241];
+
+static void keep_a_copy_of_the_long_name(int descriptor) {
+  keep_hidden_files(descriptor);
+  CHECK(system("cp -a nnn* backup") == 0);
+}
+
+static void on_fuse_such_a_copy_mends_nothing_under_a_long_name(void) {
+  struct stat original = {0}, copy = {0};
+  if (setxattr(".", "user.trial", "", 0, 0) != 0) return;
+  faults.kind = FUSE;
+  open_atomic(memset(long_name, 'n', sizeof long_name - 1));
+  faults.before_write = keep_a_copy_of_the_long_name;
+  if (rank == 0) SUCCEEDS(write_at(2, "bbbbbb"));
+  faults.before_write = NULL;
+  SUCCEEDS(MPI_File_close(&file));
+  if (rank == 0) CHECK(system("cp -a kept/. . && cp -a --attributes-only backup nnn*") == 0);
+  MPI_Barrier(WORLD);
+  CHECK(stat(long_name, &original) == 0 && stat("backup", &copy) == 0);
+  faults.inode_shift = (int)(original.st_ino - copy.st_ino);
+  open_file("backup");
+  SUCCEEDS(write_at(2, "cccccc"));
+  SUCCEEDS(MPI_File_close(&file));
+  faults.inode_shift = 0;
+  open_file(long_name);
+  CHECK(is_torn(2, 6));
+  SUCCEEDS(MPI_File_close(&file));
+}
+
 static void on_fuse_the_attributes_of_killed_jobs_give_way(void) {
   char name[64];
   if (rank == 0) make_file("data", "................"), make_file("blank", "");
@@ -420,6 +449,7 @@ int main(int count, char** arguments) {
   CASE(a_renamed_file_does_not_inherit_its_successors_note);
   CASE(on_fuse_a_note_follows_its_file_but_not_a_copy);
   CASE(on_fuse_a_copy_with_the_same_inode_number_mends_nothing);
+  CASE(on_fuse_such_a_copy_mends_nothing_under_a_long_name);
   CASE(on_fuse_the_attributes_of_killed_jobs_give_way);
   CASE(a_file_does_not_inherit_a_note_with_its_inode);
   CASE(on_zfs_a_note_is_about_the_file_and_not_its_name);

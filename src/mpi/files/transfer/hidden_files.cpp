@@ -18,7 +18,6 @@ HiddenFiles::HiddenFiles(DiskFile& file, const std::string& first_ranks_path, st
 }
 
 std::string HiddenFiles::path_for(std::string_view purpose) const {
-  constexpr int kLongestStem = 200;  // so that the whole name is not too long for a file system
   const std::string name = beside_.filename().string().substr(0, kLongestStem);
   return beside_.parent_path() / fmt::format(".{}.{}.{:016x}", name, purpose, opening_);
 }

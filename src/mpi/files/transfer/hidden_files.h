@@ -14,6 +14,9 @@ std::string path_to_hide_beside(const DiskFile& file);
 
 class HiddenFiles {
  public:
+  // So much of the file's name is in theirs, which must not be too long for a file system.
+  static constexpr std::size_t kLongestStem = 200;
+
   // The ranks give the first rank's path_to_hide_beside(), and the same number, which tells this
   // opening of the file from any other.
   HiddenFiles(DiskFile& file, const std::string& first_ranks_path, std::uint64_t opening);

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include "mpi/files/transfer/hidden_files.h"
+
 namespace sluice::mpi {
 namespace {
 
@@ -54,6 +56,16 @@ std::string prefix_of_labels_for_notes(const DiskFile& disk) {
   return fmt::format("{}{}-", kNotesLabelPrefix, disk.shown_inode());
 }
 
+// The files whose notes may lie in this folder, which is called .STEM.atomic.
+std::vector<fs::path> namesakes_of(const fs::path& folder) {
+  const std::string stem = folder.stem().string().erase(0, 1);
+  if (stem.size() < HiddenFiles::kLongestStem) return {folder.parent_path() / stem};
+  std::vector<fs::path> files = entries_of(folder.parent_path());
+  std::erase_if(files,
+                [&](const fs::path& file) { return !file.filename().native().starts_with(stem); });
+  return files;
+}
+
 bool is_blank(const std::string& notes) {
   std::ifstream bytes(notes);
   while (bytes.get() == 0) continue;
@@ -81,10 +93,10 @@ NoteFolders::NoteFolders(DiskFile& disk, const fs::path& own_notes)
 bool NoteFolders::may_mend(const fs::path& notes) const {
   return std::ranges::none_of(notes_under_earlier_names_, [&](const DiskFile::Label& label) {
     if (label.text != notes) return false;
-    const fs::path folder = notes.parent_path();  // .NAME.atomic
-    const fs::path original = folder.parent_path() / folder.stem().string().erase(0, 1);
-    return getxattr(original.c_str(), label.name.c_str(), nullptr, 0) >= 0 &&
-           disk_.is_at(original) != true;
+    return std::ranges::any_of(namesakes_of(notes.parent_path()), [&](const fs::path& original) {
+      return getxattr(original.c_str(), label.name.c_str(), nullptr, 0) >= 0 &&
+             disk_.is_at(original) != true;
+    });
   });
 }
 
