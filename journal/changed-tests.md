@@ -679,3 +679,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | NR82 | The simulator's sockets tell the age of their last packet (291f72ec) | **As strict.** It draws no random number, and changes no check. |
 | NR83 | The test of a burst before a short cut loses its mark, and moves to `LongCongestion` (e9ef369f) | **Stricter.** Its body is unchanged. Only `make test-verdict` runs it, as before; we did not. |
 | NR84 | The test of a save after a loss within an ordered write loses its mark, and skips under sanitizers (0cf1a4f1) | **Stricter,** since the mark skipped it there too. |
+| NR85 | The test that a signal is not kept again for a lone rank that ignores it is replaced by five (06b20637) | **The old one demanded the loss of a request that no rank had had; the new ones are as strict** for its bug. They have that bug's own case, in which one rank heeds the signal and another ignores it, below a front and under `--join`. |
+| NR86 | In the spare's test, the first attempt heeds the signal again, and no longer ignores it (06b20637; see NR69) | **Sound,** since a signal that all ranks ignore is now rightly kept. With the spare's fix taken out, both forms fail on the pending signal. |
+| NR87 | Three tests of reruns and of Slurm lose their marks (b8fc0cbc, d1ae1126). That of the front's lost host now waits 1 s before the loss, and demands a clean folder | **Stricter on balance.** A loss in that first second is not tested. The form without `--restarts` keeps the mark. |
+| NR88 | `two_roots.c` says when its barrier fails, the test of a filling disk tries more calls, that of atomic mode also lacks memory for good, and the machine's fuzzer draws the new kind of stall | **Stricter.** No check was removed. |

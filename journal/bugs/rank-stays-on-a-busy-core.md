@@ -11,7 +11,7 @@ having given up long spins, it slept, was woken at once, and then waited out the
 
 **Fix.** All three count. Between spins, the lost time is what the clock has gained on the whole process's processor time, if the thread has not slept. So neither computing nor the library's own threads count.
 After a sleep, it is the time since the doorbell was rung. A busy hypervisor [delays that too](../stolen-time.md), so it counts only within a second of a slice that is proven lost.
-In 60 trials each with and without ASan, the rank then left within 0.35 s, and mostly within 0.1 s.
+In 60 trials each with and without ASan, the rank then left within 0.35 s, and mostly within 0.1 s. A rank with long steps [still stays](computing-rank-stays-on-a-busy-core.md).
 
 **What failed on the way.**
 

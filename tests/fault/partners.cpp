@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <ctime>
 
 #include "e2e/programs/program.h"
 
@@ -41,6 +42,15 @@ void RunUntilFinished(bool with_halos) {
   for (int step = 1; !SumSaysStop(step, step % 100 == 0 && IsRaised("finish")); ++step) {
     if (with_halos) Exchange(halos, step);
     if (Rank() == 0 && step % 1000 == 0) std::printf("step %d\n", step);
+  }
+}
+
+// Each step takes 100 ms of a processor, so a rank that shares its core is the last to arrive.
+void ComputeUntilFinished() {
+  for (int step = 1; !SumSaysStop(step, IsRaised("finish")); ++step) {
+    const std::clock_t end = std::clock() + CLOCKS_PER_SEC / 10;
+    while (std::clock() < end) continue;
+    if (Rank() == 0 && step == 1) std::printf("step %d\n", step);
   }
 }
 
@@ -167,6 +177,7 @@ int main(int argc, char** argv) {
   for (int step = 0; step < kWarmUpSteps; ++step) SumSaysStop(step, false);
 
   if (scene == "sums" || scene == "mixed") RunUntilFinished(scene == "mixed");
+  if (scene == "long-steps") ComputeUntilFinished();
   if (scene == "sleepers") TakeTurnsSleeping();
   if (scene == "rows") ComputeAfterARowOfSends();
   if (scene == "descriptors") Rank() == 0 ? ReplaceDescriptors() : RunMixedSteps();

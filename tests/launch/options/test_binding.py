@@ -8,6 +8,7 @@ from pathlib import Path
 import processes
 from harness import LaunchTest, subject, wait_until
 from job_test import BUILD
+from open_bug import open_bug
 
 CPUS = sorted(os.sched_getaffinity(0))[-4:]
 SAY_CPUS = ("python3", "-c",
@@ -103,9 +104,9 @@ class Binding(LaunchTest):
         (self.directory / "go").touch()
         self.assert_succeeds(run)
 
-    def crowd_rank_two(self, *options):
+    def crowd_rank_two(self, *options, scene="sums"):
         """Returns the pid of a rank on whose core another process computes."""
-        self.job = self.start_confined("-n", 4, *options, BUILD / "tests/partners", "sums")
+        self.job = self.start_confined("-n", 4, *options, BUILD / "tests/partners", scene)
         wait_until(lambda: self.job.lines("step "), "the job to run")
         (pid,) = [pid for pid, name in self.processes().items() if name == "partners"
                   and b"SLUICE_RANK=2\0" in Path(f"/proc/{pid}/environ").read_bytes()]
@@ -123,6 +124,15 @@ class Binding(LaunchTest):
         for cpus in (set(CPUS), {CPUS[2]}):
             processes.wait_until(lambda: os.sched_getaffinity(pid) == cpus, 60, cpus, every=0.002)
         self.finish()
+
+    @open_bug("computing-rank-stays-on-a-busy-core", "in vain for it to leave")
+    def test_a_rank_that_computes_for_long_leaves_a_busy_core(self):
+        pid = self.crowd_rank_two(scene="long-steps")
+        try:
+            processes.wait_until(lambda: os.sched_getaffinity(pid) == set(CPUS), 3, "it to leave",
+                                 every=0.002)
+        finally:
+            self.finish()
 
     def test_but_not_if_the_user_bound_it(self):
         pid = self.crowd_rank_two("--bind-to", "core")
