@@ -9,7 +9,7 @@
 
 enum { HEADER, TRACE, OTHER, MARKER };
 enum { PAUSED = 1, BYSTANDER = 2 };
-enum { FILLERS = 20, INTS = 2000, TRACES = 4 };
+enum { FILLERS = 20, INTS = 2000, TRACES = 4, CROWD = 8000 };
 static MPI_Comm fillers;
 static int filler[INTS], received[1 + TRACES][INTS];
 static MPI_Request requests[1 + TRACES];
@@ -53,6 +53,19 @@ static void start_receives(void) {
   CHECK(flag);
 }
 
+/* The second half overlaps none of the first. Starting them must not take the cube of their number.
+ */
+static void start_and_cancel_a_crowd(void) {
+  static MPI_Request crowd[CROWD];
+  for (int each = 0; each < CROWD; ++each) {
+    const int source = each < CROWD / 2 ? PAUSED : BYSTANDER;
+    const int tag = each < CROWD / 2 ? TRACE : each == CROWD / 2 ? MPI_ANY_TAG : MARKER;
+    MPI_Irecv(NULL, 0, MPI_INT, source, tag, WORLD, &crowd[each]);
+  }
+  for (int each = 0; each < CROWD; ++each) MPI_Cancel(&crowd[each]);
+  for (int each = 0; each < CROWD; ++each) MPI_Wait(&crowd[each], MPI_STATUS_IGNORE);
+}
+
 static void collect(void) {
   int pid, flag;
   MPI_Status status;
@@ -60,6 +73,7 @@ static void collect(void) {
   MPI_Probe(MPI_ANY_SOURCE, TRACE, WORLD, &status);
   pause_process(pid);
   start_receives();
+  start_and_cancel_a_crowd();
   MPI_Sendrecv(NULL, 0, MPI_INT, BYSTANDER, OTHER, NULL, 0, MPI_INT, BYSTANDER, OTHER, WORLD,
                &status);
   MPI_Test(&requests[1], &flag, &status);

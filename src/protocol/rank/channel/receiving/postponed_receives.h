@@ -26,31 +26,35 @@ class PostponedReceives {
     if (!receives_.find([&](const ReceiveRequest& each) { return &each == &receive; }))
       return false;
     receives_.erase(receive);
+    none_ready_at_.reset();
     return true;
   }
   // Removes the earliest that need not wait any more.
   ReceiveRequest* take_ready() {
+    if (none_ready_at_ == sightings_.revision()) return nullptr;
     ReceiveRequest* const ready = receives_.find(
         [&](const ReceiveRequest& each) { return !must_wait_at(&each, each.pattern); });
     if (ready) receives_.erase(*ready);
+    if (!ready) none_ready_at_ = sightings_.revision();
     return ready;
   }
 
  private:
   using List = IntrusiveList<ReceiveRequest, &ReceiveRequest::pulling>;
 
-  // A null place is the end.
+  // A null place is the end. The search goes backwards, since neighbours are likeliest to overlap.
   bool overlap_before(const ReceiveRequest* place, const Pattern& pattern) const {
-    return place != receives_.find([&](const ReceiveRequest& each) {
-      return &each == place || each.pattern.overlaps(pattern);
-    });
+    const ReceiveRequest* earlier = place ? place->pulling.previous : receives_.back();
+    while (earlier && !earlier->pattern.overlaps(pattern)) earlier = earlier->pulling.previous;
+    return earlier != nullptr;
   }
   bool must_wait_at(const ReceiveRequest* place, const Pattern& pattern) const {
     return overlap_before(place, pattern) || sightings_.is_contested(pattern);
   }
 
   const Sightings& sightings_;
-  List receives_;  // in the order in which they were started
+  List receives_;                               // in the order in which they were started
+  std::optional<std::uint64_t> none_ready_at_;  // spares each pump a walk through them all
 };
 
 }  // namespace sluice

@@ -30,6 +30,7 @@ class Sightings {
   Sightings() { sightings_.reserve(kMost); }
 
   void add(const Sighting& sighting) {
+    ++revision_;
     if (sightings_.size() == kMost) sightings_.erase(sightings_.begin());
     sightings_.push_back(sighting);
   }
@@ -53,6 +54,7 @@ class Sightings {
         sightings_, [&](const Sighting& each) { return each.rivals == 0 && answers(each); });
     if (found == sightings_.end()) return std::nullopt;
     const Sighting answer = *found;
+    ++revision_;
     sightings_.erase(std::remove_if(sightings_.begin(), found, answers), found);
     return answer;
   }
@@ -62,23 +64,29 @@ class Sightings {
     for (Sighting& each : sightings_) each.rivals += pattern.fits(each.envelope);
   }
   void on_unposted(const Pattern& pattern) {
+    ++revision_;
     for (Sighting& each : sightings_) each.rivals -= pattern.fits(each.envelope);
   }
   // A probe has got another answer while these had rivals.
   void supersede(const Pattern& probed) {
+    ++revision_;
     std::erase_if(sightings_, [&](const Sighting& each) { return each.answers(probed); });
   }
   // A sender's earliest message with its tag has been matched, or has left the pool.
   void forget(const Envelope& gone) {
+    ++revision_;
     const Pattern same{gone.source, gone.context, gone.tag};
     std::erase_if(sightings_, [&](const Sighting& each) { return same.fits(each.envelope); });
   }
   void forget(RankId source, std::uint32_t id) {
+    ++revision_;
     std::erase_if(sightings_, [&](const Sighting& each) {
       return each.envelope.source == source && each.id == id;
     });
   }
   bool empty() const { return sightings_.empty(); }
+  // It changes whenever a pattern may have ceased to be contested.
+  std::uint64_t revision() const { return revision_; }
 
  private:
   static constexpr std::size_t kMost = 1024;
@@ -91,6 +99,7 @@ class Sightings {
   }
 
   std::vector<Sighting> sightings_;  // oldest first
+  std::uint64_t revision_ = 0;
 };
 
 }  // namespace sluice
