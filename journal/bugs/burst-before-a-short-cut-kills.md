@@ -30,7 +30,10 @@ That is the same run as a longer cut for both ends of the link. A link that wait
 Expected to fail, in `tests/fault/test_open_verdict.py`:
 `test_only_acknowledgements_pass_just_before_a_short_cut_without_datagrams`.
 
-**Cost.** A one-way cut that turns into a full one counts as two faults for the end that heard until then. Each ping takes one more system call.
+**Cost.** A one-way cut that turns into a full one counts as two faults for the end that heard until then. With the second fix, a tester saw that for outward cuts of 11.6 and 13 s that turned into full ones after 1 to 3.5 s, in 7 of 7 runs against none of 7.
+[A one-way cut is survived once UDP has stopped passing](one-way-cut-now-survived-once-udp-stops.md). That tester found no healthy job ended and no late error. Each ping takes one more system call.
+
+**Checks of the second fix.** The simulator's seeds 0 to 999,999 all passed, and so did 129 recorded jobs under faults.
 
 **Review of the first fix.** On the real system, side by side with `02b6347`, no case ended healthy jobs more often. The original burst ended none of 24 jobs, against 1 of 24. What is open still shows: in 1 of 12 jobs with twice that
 traffic (against 3), 2 of 12 on the slow cable (3), and 2 of 12 without UDP (4), where a cut's beginning is not moved at all. Seventy random jobs with short faults all ran on. Seventy single cuts and stops of 11.55 s were all fatal, and 17 lasting

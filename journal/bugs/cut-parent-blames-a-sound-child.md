@@ -17,4 +17,4 @@ Any other parent blames its children only for the time since it heard from above
 
 A front does not have this mistake. It hears each keeper directly, so no machine hides another: see `FrontsBlame.MachinesBelowOneThatWasCutOffDoNotCountForItsSide`.
 
-**Cost.** If most machines are cut off at once, or nearly all children of a root while the other root is silent too, the report names a root.
+**Cost.** If most machines are cut off at once, or nearly all children of a root while the other root is silent too, the report names a root. So it does [if all of machine 0's children are](rack-of-all-roots-children-blames-machine-0.md).

@@ -9,6 +9,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from check_record import ERROR_DEADLINE_S
 from job_test import JobTest
 from network import Network
+from open_bug import open_bug
 from puppet_job import POOL, SEND_LIMIT, PuppetJob
 
 # With 64 machines the grid is 8 by 8, and a recovery may fence one machine or link. The collector is
@@ -332,3 +333,8 @@ class Blame(FenceTest):
     def test_a_root_that_is_cut_off_with_half_of_its_children_blames_no_sound_machine(self):
         """The second root's children are machines 6, 7, 8 and 0."""
         self.assertIn(self.stall_of(9, [5, 6, 8], seconds=4, tree_radix=4)["machine"], (5, 6, 8))
+
+    @open_bug("rack-of-all-roots-children-blames-machine-0", r"\d+ not found in")
+    def test_machine_0_is_not_blamed_for_a_cut_of_all_its_children(self):
+        rack = [1, 2, 3, 4, 12]
+        self.assertIn(self.stall_of(13, rack, seconds=4, tree_radix=4)["machine"], rack)

@@ -173,6 +173,16 @@ class OutlivesALongFault(VerdictTest):
         follow((0, lambda: network.cut([1], 15, outward=False)), (6, network.block_datagrams))
         self.assert_told_in_time(job, at, network.machines)
 
+    @open_bug("one-way-cut-now-survived-once-udp-stops", UNTOLD)
+    def test_a_long_one_way_cut_after_datagrams_have_stopped_passing(self):
+        network = Network(4)
+        job = self.start(network, "ring")
+        network.cut([3], 1.2)  # so that pings are exchanged
+        time.sleep(4)
+        network.block_datagrams()
+        network.cut([1], 12.5, outward=False)
+        self.assert_told_in_time(job, time.time(), network.machines)
+
     @open_bug("congestion-elsewhere-forgives-a-cut", UNTOLD)
     def test_a_long_cut_while_another_path_is_congested(self):
         network = Network(3, far_rack=[1])
