@@ -8,6 +8,7 @@
 
 **Fix.** A node that srun still misses after 20 s of tries is left out of the next step, as if Slurm had given it up. If too few are left, `sluice run` exits with 75, so that a script can requeue the job.
 srun names the node only in the text of a message. So a name counts only if the allocation has it, and without one the start fails with 75.
+[One case remains](silent-node-still-fails-the-start.md).
 
 **Test.** `tests/launch/under_slurm/test_slurm_unreachable_node.py`, with Slurm 22.05.
 

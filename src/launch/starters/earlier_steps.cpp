@@ -30,6 +30,13 @@ pid_t srun_of(const std::string& step) {
   return std::atoi(step.c_str() + step.find(':', srun + own.size()) + 1);
 }
 
+// The last task has the id of the whole array, whose steps are listed as ARRAY_TASK.STEP.
+bool is_of_another_array_task(const std::string& id) {
+  const char* const own = std::getenv("SLURM_ARRAY_TASK_ID");
+  return own && id.find('_') != std::string::npos &&
+         id.find(fmt::format("_{}.", own)) == std::string::npos;
+}
+
 // Nothing unless a front has started it, and has died.
 std::optional<Duration> afterlife_of_ranks(pid_t srun) {
   std::istringstream words(os::variable_of(srun, kFrontVariable).value_or(""));
@@ -55,9 +62,9 @@ void vouch_for_own_step(const RunOptions& options) {
 
 void forget_who_vouches() { unsetenv(kFrontVariable); }
 
-void EarlierSteps::look() {
-  std::istringstream steps(
-      output_of("scontrol --oneliner show step \"$SLURM_JOB_ID\" 2> /dev/null"));
+void EarlierSteps::ask(const std::string& scontrol) {
+  std::istringstream steps(output_of(
+      "{ " + scontrol + " --oneliner show step \"$SLURM_JOB_ID\"; } 2> /dev/null < /dev/null"));
   is_any_dead_ = is_any_alive_ = false;
   awaited_.clear();
   for (std::string step; std::getline(steps, step);) {
@@ -66,6 +73,7 @@ void EarlierSteps::look() {
     const std::size_t begin = step.find('=') + 1;
     const std::string id =
         step.substr(begin, step.find_first_not_of("0123456789._", begin) - begin);
+    if (is_of_another_array_task(id)) continue;
     const pid_t srun = srun_of(step);
     bool is_alive = srun == 0 || kill(srun, 0) == 0;
     // Without its step's number, the id would cancel the whole allocation.

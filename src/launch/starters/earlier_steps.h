@@ -21,7 +21,9 @@ void forget_who_vouches();
 class EarlierSteps {
  public:
   // Asks Slurm. The rest is about the latest look.
-  void look();
+  void look() { ask("scontrol"); }
+  // For when keepers may call at any moment. It finds nothing unless Slurm answers at once.
+  void glance() { ask("timeout -s KILL 2 scontrol"); }
   bool are_only_dead_ones_left() const { return is_any_dead_ && !is_any_alive_; }
   std::optional<std::string> orphan() const;  // whose ranks may still run
   Time next_change() const;
@@ -31,6 +33,7 @@ class EarlierSteps {
     Time until;
     bool is_cancelled = false;
   };
+  void ask(const std::string& scontrol);
   // Moves it on, and returns whether its ranks may still run.
   static bool outwait(const std::string& step, Orphan& orphan);
 

@@ -139,7 +139,7 @@ class SrunStarter : public Starter {
     if (calls_ == 0 && !coordinator.is_over()) {
       if (now >= first_look_at_) {
         first_look_at_ = kNever;
-        earlier_steps_.look();  // an orphan's time runs from now
+        earlier_steps_.glance();  // an orphan's time runs from now
       }
       if (now >= std::min(recount_at_, earlier_steps_.next_change())) recount_nodes(coordinator);
     }

@@ -9,6 +9,7 @@ import network
 import processes
 import ssh_hosts
 from harness import LaunchTest, subject, wait_until
+from open_bug import open_bug
 
 JOB = ("-n", 2, "--restarts", 1, "--spares", 1, "--grace", 0)
 CHECKPOINTS = [f"checkpoint {rank} on {signal.SIGUSR1:d}: 1" for rank in range(2)]
@@ -121,6 +122,16 @@ class IgnoringBelowAFront(Ignoring, LaunchTest):
 
     def test_it_waits_for_a_program_that_ignores_it_while_it_loads(self):
         self.check_a_late_handler()
+
+    @open_bug("kept-request-dies-with-its-agents", "Lists differ: \\[\\]")
+    def test_it_is_kept_again_if_all_agents_are_killed(self):
+        runs = self.ignore_while_loading()
+        agents = [pid for pid, name in self.processes().items() if name == "sluice-agent"]
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            processes.send_signal(agents, number)
+        processes.wait_until(lambda: len(lines_of(runs, "loading")) == 4, 150, "the restart")
+        (self.directory / "loaded").touch()
+        self.assertEqual(checkpoints_after_restart(self, runs, ready=2), CHECKPOINTS)
 
     def test_it_is_kept_again_if_all_ranks_have_ignored_it(self):
         self.check_a_loss_while_all_ignore_it()

@@ -5,6 +5,7 @@ import hosted
 import hydra
 import processes
 from harness import subject
+from job_test import BUILD
 from open_bug import open_bug
 
 
@@ -18,3 +19,10 @@ class Losses(hosted.Hosted, hydra.HydraTest):
         run = self.launch("ab", *self.SPARE_SURVIVORS, "sh", "-c",
                           f"[ $PMI_RANK = 1 ] || exec {subject()} sum", env=hosted.LIBRARY)
         processes.wait_until(lambda: run.process.poll() is not None, 30, "the job to end")
+
+    @open_bug("hosted-time-limit-blames-a-rank", "'time-limit' not found")
+    def test_the_time_limit_is_named_if_a_handler_exits(self):
+        run = self.launch("aa", BUILD / "tests/stoppable", "quits",
+                          env={**hosted.LIBRARY, "SLUICE_TIME_LIMIT": "1"})
+        run.process.wait(60)
+        self.assertIn("time-limit", run.err)

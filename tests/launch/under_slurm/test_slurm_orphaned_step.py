@@ -1,6 +1,8 @@
 """A killed front's step should hold the allocation for just as long as its ranks run."""
 # Each test runs by itself.
 
+import os
+import shutil
 import signal
 
 import processes
@@ -34,7 +36,30 @@ class OrphanedStep(slurm.SlurmTest):
         self.assertEqual(run.process.wait(200), 0, run.err)
 
     def test_a_rerun_does_not_wait_behind_the_srun_of_a_killed_front(self):
-        run = self.start_command("salloc", "-Q", "-N", 3, "sh", "-c", SCRIPT, SLUICE, subject())
+        self.check_rerun_after_a_lost_node(45)
+
+    def test_it_does_not_wait_for_the_steps_of_its_arrays_other_tasks(self):
+        sibling = "echo StepId=1_0.0 SrunHost:Pid=elsewhere:1"
+        env = self.with_stand_in("scontrol", sibling)
+        self.check_rerun_after_a_lost_node(120, {**env, "SLURM_ARRAY_TASK_ID": "1"})
+
+    def test_a_slow_start_needs_no_answer_from_the_controller(self):
+        self.with_stand_in("srun", "sleep 2")
+        env = self.with_stand_in("scontrol", "sleep 40")
+        job = (SLUICE, "run", "-n", 3, subject(), "sum")
+        run = self.start_command("salloc", "-Q", "-N", 3, *job, env=env)
+        self.assertEqual((run.code, run.lines("rank ")), (0, sums(3)), run.err)
+
+    def with_stand_in(self, command, first):
+        script = self.directory / command
+        script.write_text(f'#!/bin/sh\n{first}\nexec {shutil.which(command)} "$@"\n')
+        script.chmod(0o755)
+        return {"PATH": f"{self.directory}:{os.environ['PATH']}"}
+
+    def check_rerun_after_a_lost_node(self, seconds, env=None):
+        run = self.start_command(
+            "salloc", "-Q", "-N", 3, "sh", "-c", SCRIPT, SLUICE, subject(), env=env
+        )
         agent = run.wait_ready(3)[1][1]
         keeper = processes.status(agent)["PPid"]
         step_daemon = processes.Pid(processes.status(keeper)["PPid"])
@@ -42,7 +67,7 @@ class OrphanedStep(slurm.SlurmTest):
         processes.send_signal([step_daemon], signal.SIGSTOP)  # so its task's end is never told
         processes.send_signal([front], signal.SIGKILL)
         try:
-            processes.wait_until(lambda: set(sums(3)) <= set(run.lines()), 45, "the rerun")
+            processes.wait_until(lambda: set(sums(3)) <= set(run.lines()), seconds, "the rerun")
         finally:
             processes.send_signal([step_daemon], signal.SIGCONT)
         self.assertEqual(run.code, 0, run.err)
