@@ -8,6 +8,7 @@
 
 **Fix.** The assignment always counts. The initial target comes back only where the assignment can have been skipped: after the branch or loop around it, and at the label of an earlier jump.
 
-**Test.** More cases in the two tests of that fix.
+**Test.** More cases in the two tests of that fix. The two with an `if` before the assignment fail without this one. The others are only guards:
+those with `goto`, a loop and `select case` fail if the initial target never comes back, and the one with an `if` after the assignment has not been seen to fail.
 
 **Cost.** None.

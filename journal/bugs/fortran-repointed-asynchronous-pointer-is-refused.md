@@ -10,5 +10,6 @@
 That also refuses `p => spare` followed at once by `p => values`, which used to lose its data.
 
 **Test.** In `languages.procedures.Procedures`, `a_copy_works_if_a_scalar_pointer_may_have_another_target` and `a_request_on_a_copy_is_refused_if_its_pointer_surely_has_no_other_target`.
+In the latter, the case that assigns straight after an initial target is only a guard: it passes without the fix too.
 
 **Cost.** None.

@@ -14,6 +14,9 @@ No safe fix is possible there. Take a torn file that has come through an image's
 and lies beside the same note. They differ only in their bytes. The dead writer could not record how far it had come, and a backup may hold any bytes, so those do not tell either.
 Both must therefore get the same answer, and we refuse both.
 
-**Test.** `files.torn.on_zfs_a_note_is_about_the_file_and_not_its_name`. The test for an overlay, in `tests/launch/restarts/test_torn_files.py`, is expected to fail.
+An independent tester found another case on FUSE, which [a later fix](copy-mends-its-torn-original-on-fuse.md) caused. After `mv data old; cp -a old data`, writing all of the torn `old` does not mend it until `data` is written too.
+That fix takes the file under the old name for the original. We kept it, since without it half a write was read with success.
+
+**Test.** `files.torn.on_zfs_a_note_is_about_the_file_and_not_its_name`. The tests for an overlay and for the renamed file on FUSE, in `tests/launch/restarts/test_torn_files.py`, are expected to fail.
 
 **Cost.** One more `statx` for each open there.

@@ -8,6 +8,6 @@
 
 **Fix.** Every call that starts from the shared pointer first takes back all that its thread owes, the last place first, or else fails with the disk's error. A collective one then fails on all ranks.
 
-**Test.** `files.pointers.a_disk_that_fills_at_any_write_of_the_count_leaves_no_hole` now makes those calls too.
+**Test.** `files.pointers.a_disk_that_fills_at_any_write_of_the_count_leaves_no_hole` now makes those calls too. Without the fix, it is the check of the file's contents that fails.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** Only the oldest that fits counts, so the receive is postponed. A probe may still report a later one meanwhile, and then drops those before it.
 
-**Test.** `Sightings.AWiderProbesAnswerReplacesAContestedOneOnlyIfAProbeReportsIt`.
+**Test.** `Sightings.AWiderProbesAnswerReplacesAContestedOneOnlyIfAProbeReportsIt`. It tests `Sightings` alone, and so not that `Receiver::probe` asks it in the new way.
 
 **Cost.** None.

@@ -257,6 +257,17 @@ static void on_fuse_a_copy_with_the_same_inode_number_mends_nothing(void) {
   SUCCEEDS(MPI_File_close(&file));
 }
 
+static void rewritten_on_fuse_while_its_copy_has_its_old_name(void) {
+  if (!leave_torn_write_with_its_attribute()) return;
+  if (rank == 0) CHECK(system("mv data old && cp -a old data") == 0);
+  open_file("old");
+  CHECK(is_torn(2, 6));
+  SUCCEEDS(write_at(2, "cccccc"));
+  const int is_refused = is_torn(2, 6);
+  if (rank == 0) puts(is_refused ? "refused" : "read");
+  SUCCEEDS(MPI_File_close(&file));
+}
+
 static char long_name[241];
 
 static void keep_a_copy_of_the_long_name(int descriptor) {
@@ -449,6 +460,7 @@ int main(int count, char** arguments) {
   CASE(a_renamed_file_does_not_inherit_its_successors_note);
   CASE(on_fuse_a_note_follows_its_file_but_not_a_copy);
   CASE(on_fuse_a_copy_with_the_same_inode_number_mends_nothing);
+  /* Not a test of its own: */ CASE(rewritten_on_fuse_while_its_copy_has_its_old_name);
   CASE(on_fuse_such_a_copy_mends_nothing_under_a_long_name);
   CASE(on_fuse_the_attributes_of_killed_jobs_give_way);
   CASE(a_file_does_not_inherit_a_note_with_its_inode);

@@ -67,11 +67,14 @@ class TornFiles(LaunchTest):
         (self.directory / "data").rename(self.directory / "old")
         self.assert_torn_until_written("old")
 
-    def test_no_half_write_is_read_in_another_folder(self):
+    def skip_without_attributes(self):
         try:
             os.setxattr(self.directory / "data", "user.trial", b"")
         except OSError:
             self.skipTest("the file system has no extended attributes")
+
+    def test_no_half_write_is_read_in_another_folder(self):
+        self.skip_without_attributes()
         self.tear()
         (self.directory / "attic").mkdir()
         (self.directory / "data").rename(self.directory / "attic/old")
@@ -93,6 +96,14 @@ class TornFiles(LaunchTest):
     @open_bug("restored-file-inherits-a-torn-note", "refused")
     def test_a_file_that_was_deleted_and_restored_on_an_overlay_can_be_read(self):
         job = self.start("-n", 4, BUILD / "tests/file_faults_torn", "restored_on_an_overlay")
+        self.assert_succeeds(job)
+        self.assertEqual(job.out, "read\n")
+
+    @open_bug("restored-file-inherits-a-torn-note", "refused")
+    def test_a_renamed_file_on_fuse_is_mended_while_its_copy_has_its_old_name(self):
+        self.skip_without_attributes()
+        job = self.start("-n", 4, BUILD / "tests/file_faults_torn",
+                         "rewritten_on_fuse_while_its_copy_has_its_old_name")
         self.assert_succeeds(job)
         self.assertEqual(job.out, "read\n")
 
