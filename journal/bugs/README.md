@@ -70,6 +70,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A long one-way cut is survived if the victim's pings stop coming](sparse-pings-excuse-a-one-way-cut.md) | K66 | open |
 | [A job runs on after both processes of `srun` have been killed](killed-srun-leaves-the-job-running.md) |  | open |
 | [A loss during a start is told late if machine 0 has few descriptors](few-descriptors-hide-a-loss-in-the-start.md) | K71 | open |
+| [A one-way cut of 12.5 s is survived once datagrams have stopped passing](one-way-cut-now-survived-once-udp-stops.md) |  | open |
 | [Some recoveries take over 100 ms](recovery-over-100-ms.md) | K88, K89, K124, K125 | open |
 | [A recovery waits for paused machines that it does not need](recovery-waits-for-paused-machines.md) | K90 | open |
 | [A recovery resumes before the network is drained](recovery-resumes-undrained.md) | K91 | open |
@@ -81,10 +82,12 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A clock that stands still makes a recovery's time too low](standing-clock-shortens-a-recovery.md) | K93 | open |
 | [Under `--join` without restarts, a shutdown gives the program's exit code if a rank aborts first](early-abort-hides-a-shutdown-under-join.md) |  | open |
 | [`sluice status --watch --join` exits with 1 when machine 0 is lost, though a spare saves the job](watch-gives-up-with-machine-zero.md) |  | open |
+| [A short cut of all of machine 0's children is laid to machine 0](rack-of-all-roots-children-blames-machine-0.md) |  | open |
 | [A program that Sluice's `mpicc` has built can run on MPICH](mpicc-program-runs-on-mpich.md) |  | open |
 | [Some memory does not follow from the job's size](memory-outside-the-sum.md) | K94 | open |
 | [`MPI_Init` started the program's OpenSSL before the program had set it up](programs-openssl-started-too-early.md) | K96 | open |
 | [A test of silent processes under MPICH's `mpiexec` failed once, and nobody knows why](hydra-silence-failed-once.md) | K120 | open |
+| [A rank that computes for long between its calls stays on a busy core](computing-rank-stays-on-a-busy-core.md) |  | open |
 | [No restart follows a shutdown that a rank answers first with MPI_Abort](abort-in-a-shutdown-is-not-restarted.md) |  | fixed |
 | [No restart followed a shutdown that the program answered with MPI_Abort on another host, or under `--join`](abort-in-a-shutdown-still-not-restarted.md) |  | fixed |
 | [Output is lost once the front has gone, or has been away for 10 minutes](absent-front-loses-output.md) | K24 | fixed |
@@ -155,6 +158,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [In Fortran, MPI_Fetch_and_op and MPI_Compare_and_swap lost a result that went to a section](fortran-fetch-loses-result.md) |  | fixed |
 | [Under mpif.h, MPI_Get and MPI_Put of a section used freed memory](fortran-get-fills-freed-copy.md) |  | fixed |
 | [A request on the copy of points%x is lost if a block or ASSOCIATE reuses the argument's name](fortran-hidden-name-is-lost-again.md) |  | fixed |
+| [A request through a pointer with an initial target is lost after any IF](fortran-initial-target-now-loses-the-request.md) |  | fixed |
 | [MPI_Iscatterv of blocks of a packed section takes memory by the square of the field's size](fortran-iscatterv-of-blocks-exhausts-memory.md) |  | fixed |
 | [Each nonblocking send of a face copies the whole field, if the caller's section was packed](fortran-isend-copies-the-whole-packed-field.md) |  | fixed |
 | [A program that names MPI_IN_PLACE does not link with -mcmodel=large](fortran-large-code-model-does-not-link.md) |  | fixed |
@@ -187,6 +191,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [After SIGTERM with a long `--grace`, a woken host still overwrote a rerun's result](grace-outlasts-the-sign-for-reruns.md) |  | fixed |
 | [Ranks on other hosts got a `TMPDIR` that only the first host has](grid-engine-tmpdir-missing.md) |  | fixed |
 | [A job with no fault reports lost connections](healthy-job-reports-lost-connections.md) |  | fixed |
+| [With `--library system`, a rank that had exited could lose the blame to a victim](held-exit-loses-the-blame.md) |  | fixed |
 | [In a heterogeneous Slurm allocation all ranks ran on its first part](heterogeneous-allocation-uses-one-part.md) |  | fixed |
 | [`-host localhost` before each of several programs was refused](host-for-each-program-is-now-refused.md) |  | fixed |
 | [The shutdown of a job's only host gave exit code 0 if that host had two names](host-under-two-names-shuts-down-with-0.md) |  | fixed |
@@ -205,6 +210,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [With `--join`, a shutdown that reached the sweeper last was not outlived](join-shutdown-races-the-sweeper.md) |  | fixed |
 | [Two short faults of a machine add up if its parent is cut off between them](judges-cut-joins-two-short-faults.md) | K48 | fixed |
 | [After a lost front, a keeper leaves before the ranks' last output is saved](keeper-leaves-before-output-is-saved.md) |  | fixed |
+| [A keeper took its dead front's port, and no keeper believed in that death](keeper-takes-its-dead-fronts-port.md) |  | fixed |
 | [After a keeper's own SIGTERM, a woken host overwrote a rerun's result](keepers-sigterm-outlasts-the-sign.md) |  | fixed |
 | [A kept SIGUSR1 killed a program that was starting a child](kept-signal-kills-a-program-that-spawns.md) |  | fixed |
 | [A kept SIGUSR1 killed the next attempt if its handler came late](kept-sigusr1-kills-the-restart.md) |  | fixed |
@@ -282,9 +288,11 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Two short refusals add up in a start, or with no silence limit](refusals-add-up-in-a-start.md) |  | fixed |
 | [Short refusals at the front's port failed a healthy job](refused-front-ignores-limit-and-own-pause.md) |  | fixed |
 | [Two attempts overlap if a firewall refuses a host as it shuts down](refused-hosts-grace-outlasts-the-restart.md) |  | fixed |
+| [`MPI_Raccumulate` gives `MPI_ERR_NO_MEM` after it has taken effect](refused-raccumulate-has-taken-effect.md) |  | fixed |
 | [An accumulate that named a cell several times lost additions](repeated-cells-lose-additions.md) |  | fixed |
 | [`--hosts a,b,a,b` gave every rank the local rank 0](repeated-host-shares-local-ranks-and-cores.md) |  | fixed |
 | [`--hosts a,b,a` placed the ranks on a, a and b](repeated-hosts-out-of-order.md) |  | fixed |
+| [After `MPI_ERR_NO_MEM`, a repeated `MPI_File_set_atomicity` leaves the ranks out of step](repeated-set-atomicity-leaves-ranks-out-of-step.md) |  | fixed |
 | [Rank 0's prompt or reply never appears if it has a multiple of 4,096 bytes](reply-of-whole-blocks-is-held.md) |  | fixed |
 | [With a host that is named twice, the report named the wrong ranks](report-names-the-wrong-ranks.md) |  | fixed |
 | [Under another launcher, the report claimed an exit code that it could not know](report-says-success-after-a-failed-exit.md) | K14 | fixed |
@@ -378,6 +386,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [One pointer to a component made mpifort refuse buffers that could not be it](unrelated-pointer-refuses-a-buffer.md) |  | fixed |
 | [A frozen rank's other processes outlive the lease if it has closed its descriptors](untethered-processes-outlive-the-lease.md) |  | fixed |
 | [A watch gave 0 for a job whose output or report was lost](watch-says-0-for-a-failed-job.md) |  | fixed |
+| [A watch on a machine that had been cut off gave 75 for a job that had finished](watch-says-75-for-a-job-that-finished.md) |  | fixed |
 | [A watch told the end of a job that went on](watch-tells-the-end-of-a-job-that-restarts.md) |  | fixed |
 | [`-wdir` was refused unless every host had both it and the shell's folder](wdir-needs-both-folders-everywhere.md) |  | fixed |
 | [Past a full pool, a wider probe's answer replaces a contested one](wider-probe-takes-over-a-contested-answer.md) |  | fixed |
