@@ -30,6 +30,14 @@ pid_t srun_of(const std::string& step) {
   return std::atoi(step.c_str() + step.find(':', srun + own.size()) + 1);
 }
 
+// A stranger may have been given its id. A site may have renamed it, and /proc may hide it.
+bool may_be_an_srun(pid_t process) {
+  if (kill(process, 0) != 0) return false;
+  const std::string name = os::name_of(process);
+  return name.empty() || name.find("srun") != std::string::npos ||
+         os::variable_of(process, "SLURM_JOB_ID").has_value();
+}
+
 // The last task has the id of the whole array, whose steps are listed as ARRAY_TASK.STEP.
 bool is_of_another_array_task(const std::string& id) {
   const char* const own = std::getenv("SLURM_ARRAY_TASK_ID");
@@ -75,7 +83,7 @@ void EarlierSteps::ask(const std::string& scontrol) {
         step.substr(begin, step.find_first_not_of("0123456789._", begin) - begin);
     if (is_of_another_array_task(id)) continue;
     const pid_t srun = srun_of(step);
-    bool is_alive = srun == 0 || kill(srun, 0) == 0;
+    bool is_alive = srun == 0 || may_be_an_srun(srun);
     // Without its step's number, the id would cancel the whole allocation.
     const bool names_a_step = id.find('.') < id.size() - 1 && !id.empty();
     if (const auto afterlife = afterlife_of_ranks(srun); afterlife && names_a_step) {

@@ -43,6 +43,13 @@ class OrphanedStep(slurm.SlurmTest):
         env = self.with_stand_in("scontrol", sibling)
         self.check_rerun_after_a_lost_node(120, {**env, "SLURM_ARRAY_TASK_ID": "1"})
 
+    def test_it_does_not_wait_for_a_stranger_that_has_a_dead_sruns_id(self):
+        stranger = self.start_command("sleep", 1000)
+        env = self.with_stand_in(
+            "scontrol", f"echo StepId=1.9 SrunHost:Pid=$(hostname):{stranger.pid}"
+        )
+        self.check_rerun_after_a_lost_node(120, env)
+
     def test_a_slow_start_needs_no_answer_from_the_controller(self):
         self.with_stand_in("srun", "sleep 2")
         env = self.with_stand_in("scontrol", "sleep 40")
