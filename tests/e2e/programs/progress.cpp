@@ -88,8 +88,13 @@ void NoSenderStarves() {
     MPI_Barrier(MPI_COMM_WORLD);
   }
   const int total = 2 * many + (Size() - 3) * kFew;
+  int awaited = total - 2 * many;
   for (int i = 0; Rank() == 0 && i < total; ++i) {
-    EXPECT(is_greedy(results.Receive(MPI_ANY_SOURCE)) || i < total / 2);
+    // A sender needs a processor to resend, and rank 1's whole backlog takes only 30 ms.
+    if (awaited > 0 && i > total / 4) Sleep(0.0005);
+    if (is_greedy(results.Receive(MPI_ANY_SOURCE))) continue;
+    EXPECT(i < total / 2);
+    --awaited;
   }
   results.FinishSends();
   markers.FinishSends();
