@@ -47,6 +47,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A flood in a queue of one jumbo frame ends a healthy job](jumbo-flood-kills.md) |  | open |
 | [Congestion alone ends a job behind a limit on packets](limit-on-packets-ends-a-healthy-job.md) |  | open |
 | [A loss of long packets for 9.5 s once ended a job that had few descriptors and no UDP](crowded-dials-ended-a-job-once.md) | K123 | open |
+| [A frozen node that forwards srun's launch fails the start in spite of a spare](silent-node-still-fails-the-start.md) |  | open |
 | [Restarts at a job's edges](restarts-at-the-edges.md) | K30 | open |
 | [Under another launcher, a stopped agent is left behind if its ranks are killed first](stopped-agent-outlives-its-ranks.md) | K32, K115 | open |
 | [Where Slurm allows no further step, rank 0's input still waits for the reader of the output](lent-input-waits-without-a-step.md) | K44 | open |
@@ -83,11 +84,13 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under `--join` without restarts, a shutdown gives the program's exit code if a rank aborts first](early-abort-hides-a-shutdown-under-join.md) |  | open |
 | [`sluice status --watch --join` exits with 1 when machine 0 is lost, though a spare saves the job](watch-gives-up-with-machine-zero.md) |  | open |
 | [A short cut of all of machine 0's children is laid to machine 0](rack-of-all-roots-children-blames-machine-0.md) |  | open |
+| [Under another launcher, the time limit is not named if a rank's handler exits](hosted-time-limit-blames-a-rank.md) |  | open |
 | [A program that Sluice's `mpicc` has built can run on MPICH](mpicc-program-runs-on-mpich.md) |  | open |
 | [Some memory does not follow from the job's size](memory-outside-the-sum.md) | K94 | open |
 | [`MPI_Init` started the program's OpenSSL before the program had set it up](programs-openssl-started-too-early.md) | K96 | open |
 | [A test of silent processes under MPICH's `mpiexec` failed once, and nobody knows why](hydra-silence-failed-once.md) | K120 | open |
 | [A rank that computes for long between its calls stays on a busy core](computing-rank-stays-on-a-busy-core.md) |  | open |
+| [A kept SIGUSR1 is dropped if no agent ends its attempt in order](kept-request-dies-with-its-agents.md) |  | open |
 | [No restart follows a shutdown that a rank answers first with MPI_Abort](abort-in-a-shutdown-is-not-restarted.md) |  | fixed |
 | [No restart followed a shutdown that the program answered with MPI_Abort on another host, or under `--join`](abort-in-a-shutdown-still-not-restarted.md) |  | fixed |
 | [Output is lost once the front has gone, or has been away for 10 minutes](absent-front-loses-output.md) | K24 | fixed |
@@ -216,6 +219,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A kept SIGUSR1 killed the next attempt if its handler came late](kept-sigusr1-kills-the-restart.md) |  | fixed |
 | [A job whose front was killed ran on beside its rerun](killed-fronts-job-runs-on-beside-the-next.md) |  | fixed |
 | [With `--label`, the rest of a broken line had no label](label-lost-after-a-broken-line.md) |  | fixed |
+| [In a job array, the last task's rerun waited for the steps of the other tasks](last-array-task-waits-for-its-siblings.md) |  | fixed |
 | [SIGTERM failed a job whose scripts had all exited with 0](late-sigterm-fails-finished-scripts.md) |  | fixed |
 | [`-host localhost` before a later program moves the whole job off the scheduler's hosts](later-localhost-takes-the-whole-job.md) |  | fixed |
 | [The later of two equal receives got a message, and the earlier was then cancelled](later-receive-passes-an-aimed-one.md) |  | fixed |
@@ -223,6 +227,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [The links take the port of `--metrics`, and the job fails](links-take-the-metrics-port.md) |  | fixed |
 | [`MPI_Win_flush_local` did not order accesses to mapped memory](local-flush-has-no-fence.md) |  | fixed |
 | [With --restarts, a long checkpoint was killed within its grace](long-checkpoint-is-killed-with-restarts.md) | K27 | fixed |
+| [A start failed if Slurm's controller was away for 15 s just after the launch](look-at-steps-blocks-the-front.md) |  | fixed |
 | [After a node's loss, the allocation's next run hung](lost-node-hangs-the-next-run.md) |  | fixed |
 | [Under Slurm, the loss of a job's only node gave 1](lost-only-node-does-not-give-75.md) |  | fixed |
 | [After its PMIx bridge was killed, a failed job made `srun` exit with 0](lost-pmix-bridge-turns-a-failure-into-0.md) |  | fixed |
@@ -366,6 +371,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [The jobs of one batch script delete each other's reports in spite of `%j`](steps-share-one-report-name.md) |  | fixed |
 | [A stopped rank held up a neighbour that was writing to the same lane](stopped-rank-blocks-neighbour-on-closing-lane.md) |  | fixed |
 | [A stranger on the fabric can disturb a job that uses libfabric](stranger-on-the-fabric.md) | K77 | fixed |
+| [A job waited behind a dead step whose `srun`'s id had gone to another process](stranger-passes-for-a-dead-srun.md) |  | fixed |
 | [A survivor's next atomic write erased the note of one that the job's failure had cut short](survivors-next-write-erases-its-torn-note.md) |  | fixed |
 | [The sweeper missed ranks, which then ran for ever](sweeper-leaves-ranks-running.md) |  | fixed |
 | [With `--library system`, ranks had no `SLUICE_RANK`](system-library-has-no-sluice-rank.md) |  | fixed |

@@ -4,7 +4,8 @@
 
 **How it showed.** `call post(points%x, requests, 2)` receives with `requests(1)` and waits for `requests(2)`. `points` stays unchanged. The standard forbids the call. The same goes for a procedure that
 also gives the argument to a blocking call, calls another source that could reach the request, or is reached through a pointer, a deferred binding or a binding with several known procedures.
-So it does for [some pointers to the argument](fortran-request-under-another-name-is-lost.md). With requests on [single elements of a `target` array](fortran-element-of-target-dummy-is-lost.md) the call is legal.
+So it does for [some pointers to the argument](fortran-request-under-another-name-is-lost.md), such as one with an initial target that both branches of an `if` point at it.
+That one was refused until we spared [a legal pointer of the same look](fortran-repointed-asynchronous-pointer-is-refused.md), as an independent tester of that fix found. With requests on [single elements of a `target` array](fortran-element-of-target-dummy-is-lost.md) the call is legal.
 
 **Cause.** A copy of constant size lies on the stack, and nothing is called when it goes. One on the heap is seen only if no other kind of call comes between the request and the `free`.
 
