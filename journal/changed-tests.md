@@ -683,3 +683,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | NR86 | In the spare's test, the first attempt heeds the signal again, and no longer ignores it (06b20637; see NR69) | **Sound,** since a signal that all ranks ignore is now rightly kept. With the spare's fix taken out, both forms fail on the pending signal. |
 | NR87 | Three tests of reruns and of Slurm lose their marks (b8fc0cbc, d1ae1126). That of the front's lost host now waits 1 s before the loss, and demands a clean folder | **Stricter on balance.** A loss in that first second is not tested. The form without `--restarts` keeps the mark. |
 | NR88 | `two_roots.c` says when its barrier fails, the test of a filling disk tries more calls, that of atomic mode also lacks memory for good, and the machine's fuzzer draws the new kind of stall | **Stricter.** No check was removed. |
+| NR89 | The test of a paused sender also starts and cancels 8,000 receives (cc119404), and a skip in `test_torn_files.py` has become a method (6cc4d2e3) | **Stricter,** and **as strict.** The skip has the same condition. |
