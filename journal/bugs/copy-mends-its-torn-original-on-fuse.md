@@ -11,7 +11,7 @@ And each killed opening left its attribute, until the file had no room for anoth
 **Fix.** While another file with the same attribute lies under the notes' own name, a write does not mend them (`NoteFolders::may_mend`). They still refuse reads, since either file may be the copy.
 If an attribute cannot be set, those that lead to no note give way, the oldest first.
 
-A second tester found that this missed names of over 200 bytes, which the notes' folder cuts short. Any file whose name begins so now counts.
+A second tester found that this missed names of over 200 bytes, which the notes' folder cuts short. The file is now looked for by that short form.
 
 **Test.** `files.torn.on_fuse_a_copy_with_the_same_inode_number_mends_nothing`, `files.torn.on_fuse_such_a_copy_mends_nothing_under_a_long_name` and `files.torn.on_fuse_the_attributes_of_killed_jobs_give_way`.
 

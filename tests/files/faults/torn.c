@@ -297,6 +297,26 @@ static void on_fuse_such_a_copy_mends_nothing_under_a_long_name(void) {
   SUCCEEDS(MPI_File_close(&file));
 }
 
+static void on_fuse_long_names_that_begin_alike_share_no_notes(void) {
+  faults.kind = FUSE;
+  open_atomic(memset(long_name, 'n', sizeof long_name - 1));
+  faults.before_write = keep_hidden_files;
+  if (rank == 0) SUCCEEDS(write_at(2, "bbbbbb"));
+  faults.before_write = NULL;
+  SUCCEEDS(MPI_File_close(&file));
+  if (rank == 0) CHECK(system("cp -a kept/. .") == 0);
+  MPI_Barrier(WORLD);
+  long_name[sizeof long_name - 2] = 'o';
+  open_atomic(long_name);
+  CHECK(!is_torn(2, 6));
+  SUCCEEDS(write_at(2, "cccccc"));
+  SUCCEEDS(MPI_File_close(&file));
+  long_name[sizeof long_name - 2] = 'n';
+  open_file(long_name);
+  CHECK(is_torn(2, 6));
+  SUCCEEDS(MPI_File_close(&file));
+}
+
 static void on_fuse_the_attributes_of_killed_jobs_give_way(void) {
   char name[64];
   if (rank == 0) make_file("data", "................"), make_file("blank", "");
@@ -462,6 +482,7 @@ int main(int count, char** arguments) {
   CASE(on_fuse_a_copy_with_the_same_inode_number_mends_nothing);
   /* Not a test of its own: */ CASE(rewritten_on_fuse_while_its_copy_has_its_old_name);
   CASE(on_fuse_such_a_copy_mends_nothing_under_a_long_name);
+  CASE(on_fuse_long_names_that_begin_alike_share_no_notes);
   CASE(on_fuse_the_attributes_of_killed_jobs_give_way);
   CASE(a_file_does_not_inherit_a_note_with_its_inode);
   CASE(on_zfs_a_note_is_about_the_file_and_not_its_name);

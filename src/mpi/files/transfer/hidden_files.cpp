@@ -17,9 +17,16 @@ HiddenFiles::HiddenFiles(DiskFile& file, const std::string& first_ranks_path, st
   beside_ = std::filesystem::path(path_to_hide_beside(file)).replace_filename(beside_.filename());
 }
 
+std::string HiddenFiles::stem_for(const std::filesystem::path& file) {
+  std::string name = file.filename();
+  if (name.size() <= kLongestStem) return name;
+  return fmt::format("{}{:016x}", name.substr(0, kLongestStem - 16),
+                     std::hash<std::string>()(name));
+}
+
 std::string HiddenFiles::path_for(std::string_view purpose) const {
-  const std::string name = beside_.filename().string().substr(0, kLongestStem);
-  return beside_.parent_path() / fmt::format(".{}.{}.{:016x}", name, purpose, opening_);
+  return beside_.parent_path() /
+         fmt::format(".{}.{}.{:016x}", stem_for(beside_), purpose, opening_);
 }
 
 std::filesystem::path HiddenFiles::findable_path_for(std::string_view purpose) const {

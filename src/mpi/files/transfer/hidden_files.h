@@ -16,6 +16,8 @@ class HiddenFiles {
  public:
   // So much of the file's name is in theirs, which must not be too long for a file system.
   static constexpr std::size_t kLongestStem = 200;
+  // A longer name ends in its hash, so that two files never share what is found by the stem.
+  static std::string stem_for(const std::filesystem::path& file);
 
   // The ranks give the first rank's path_to_hide_beside(), and the same number, which tells this
   // opening of the file from any other.

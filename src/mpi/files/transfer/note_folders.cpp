@@ -61,8 +61,7 @@ std::vector<fs::path> namesakes_of(const fs::path& folder) {
   const std::string stem = folder.stem().string().erase(0, 1);
   if (stem.size() < HiddenFiles::kLongestStem) return {folder.parent_path() / stem};
   std::vector<fs::path> files = entries_of(folder.parent_path());
-  std::erase_if(files,
-                [&](const fs::path& file) { return !file.filename().native().starts_with(stem); });
+  std::erase_if(files, [&](const fs::path& file) { return HiddenFiles::stem_for(file) != stem; });
   return files;
 }
 
