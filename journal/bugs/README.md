@@ -227,6 +227,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [The links take the port of `--metrics`, and the job fails](links-take-the-metrics-port.md) |  | fixed |
 | [`MPI_Win_flush_local` did not order accesses to mapped memory](local-flush-has-no-fence.md) |  | fixed |
 | [With --restarts, a long checkpoint was killed within its grace](long-checkpoint-is-killed-with-restarts.md) | K27 | fixed |
+| [On FUSE, two files with long names that begin alike shared their notes of torn writes](long-names-share-their-torn-notes.md) |  | fixed |
 | [A start failed if Slurm's controller was away for 15 s just after the launch](look-at-steps-blocks-the-front.md) |  | fixed |
 | [After a node's loss, the allocation's next run hung](lost-node-hangs-the-next-run.md) |  | fixed |
 | [Under Slurm, the loss of a job's only node gave 1](lost-only-node-does-not-give-75.md) |  | fixed |
