@@ -684,3 +684,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | NR87 | Three tests of reruns and of Slurm lose their marks (b8fc0cbc, d1ae1126). That of the front's lost host now waits 1 s before the loss, and demands a clean folder | **Stricter on balance.** A loss in that first second is not tested. The form without `--restarts` keeps the mark. |
 | NR88 | `two_roots.c` says when its barrier fails, the test of a filling disk tries more calls, that of atomic mode also lacks memory for good, and the machine's fuzzer draws the new kind of stall | **Stricter.** No check was removed. |
 | NR89 | The test of a paused sender also starts and cancels 8,000 receives (cc119404), and a skip in `test_torn_files.py` has become a method (6cc4d2e3) | **Stricter,** and **as strict.** The skip has the same condition. |
+| NR90 | In `no_sender_starves`, the collector slows down after a quarter of its messages, while a modest sender is still awaited (dd056457) | **The old test was wrong,** since [it took a sender without a processor for a starved one](steady-tests.md#senders-that-had-not-run). **The new one has the same bound, and is as strict about the order of grants:** with the greedy senders always served first, each form failed 16 of 16 runs. **It is looser** about a sender that only a fast collector would starve, which the old one could not tell from a busy host. |

@@ -228,3 +228,11 @@ On a crowded host that agent may get no turn before the second stop. It has then
 `a_long_checkpoint_outlives_a_front_that_is_killed_after_sigterm` allows 120 s for all processes to go, and takes about 107. The ranks are done after 38 s. The rest is the dead front's sweeper, which [keeps the sign for reruns up](bugs/sign-for-reruns-outlasts-a-finished-job.md)
 for the grace of 100 s, since this job does not count as finished. That is a timer and no work: the whole test took 108 s at a load of 130 to 170, and passed 4 of 4 runs under ASan at such a load. To fail, a sleeping process would have to wake over 10 s late,
 which would fail most fault tests too. The test is unchanged.
+
+## Senders that had not run
+
+`no_sender_starves` demands that five modest senders are served within the first half of about 20,000 messages. It failed once in CI. At a load of 85 it failed 3, 2 and 3 of 150 runs, at `bed7af62`, at 1de659c8 and on the newest code.
+In seven traced failures the collector took the local greedy sender's 10,065 messages in 30 to 52 ms, while even the remote greedy one delivered only 20 to 385. So the remote senders had not run. Now, after a quarter of the messages, the collector sleeps
+0.5 ms for each while a modest sender is awaited, which gives them at least 2.5 s.
+
+Its reviewer planted two bugs. One always grants to the greedy senders first, and nothing else while a grant runs: both the old test and the new failed every run. The other only takes the lowest waiting sender and not the next in turn, and neither test noticed.
