@@ -39,6 +39,29 @@ Then eager messages got a serial, and collectives a ledger. With `50dea7e2`:
 
 The defaults range from 4% slower to 1% faster. **A step's sum took about 9 µs longer in every turn,** which is 1% of the step. The flood's turns now differ both ways, so its earlier loss may have been noise.
 
+The last fixes postpone contested receives, and read the clock at a wake-up. With `729d4410`, on a host whose virtual processors had to wait:
+
+| Turn | Defaults, before | Defaults, after | Flood, before | Flood, after | Processors waited, before and after |
+|---|---|---|---|---|---|
+| warm-up | 3,582 | 3,052 | 168.3 | 178.9 | 1.8 s, 4.6 s |
+| 1 | 3,167 | **1,189** | 181.9 | 182.3 | 5.5 s, 114 s |
+| 2 | 3,396 | 2,971 | 175.1 | 180.8 | 3.2 s, 6.2 s |
+| 3 | 3,476 | 3,507 | 178.9 | 177.5 | 2.0 s, 1.2 s |
+
+The speed follows that wait, so we took five more turns, with all the fixes, at `0443da8e`. This time a long wait hit the old code, in its warm-up.
+
+| Turn | Defaults, before | Defaults, after | Flood, before | Flood, after |
+|---|---|---|---|---|
+| warm-up | 1,579 | 3,581 | 195.9 | 189.9 |
+| 1 | 3,756 | 3,794 | 207.7 | 193.6 |
+| 2 | 3,797 | 3,388 | 214.9 | 173.0 |
+| 3 | 3,793 | 3,743 | 203.8 | 173.3 |
+| 4 | 3,684 | 3,743 | 188.0 | 202.5 |
+| 5 | 3,800 | 3,833 | 196.3 | 221.6 |
+| median of 1 to 5 | 3,793 | 3,743 | 203.8 | 193.6 |
+
+**By these medians, all the fixes together cost the defaults 1%, and the flood 5%.** Single turns range from 11% slower to 2% faster, and from 19% slower to 13% faster, so neither figure is beyond the noise.
+
 The main job uses no windows, Fortran or GPU. What those fixes cost is in [their entries](bugs/README.md).
 
 ## Fortran

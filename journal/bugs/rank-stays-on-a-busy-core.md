@@ -22,4 +22,4 @@ In 60 trials each with and without ASan, the rank then left within 0.35 s, and m
 **Test.** `test_a_rank_leaves_a_busy_core_and_tries_it_again` in `launch.binding`, with its first workload. `LostTime.ARankLeavesItsCoreIfAnotherProgramTakesItBetweenSpins` and
 `LostTime.LateWakeUpsCountOnlyOnACoreThatIsKnownToBeCrowded` force the two cases.
 
-**Cost.** Whoever wakes a sleeper reads the clock before that system call. A rank with the default binding makes one more system call a millisecond while it waits. The effect on a job's speed was not measured.
+**Cost.** Whoever wakes a sleeper reads the clock before that system call. A rank with the default binding makes one more system call a millisecond while it waits. It was timed only [together with the other fixes](../cost-of-the-fixes.md).
