@@ -10,4 +10,4 @@
 
 **Test.** `test_a_slow_start_needs_no_answer_from_the_controller` in `tests/launch/under_slurm/test_slurm_orphaned_step.py`.
 
-**Cost.** None. The questions of a start that has had no call for 20 s still have no limit, as before.
+**Cost.** None. The questions of a start that has had no call for 20 s [still have no limit](second-look-at-steps-blocks-the-front.md).

@@ -14,4 +14,4 @@ So a SIGTERM that reaches none of Sluice's processes until 2 s after the ranks' 
 
 **Test.** `tests/launch/signals/test_ranks_signalled_first.py`.
 
-**Cost.** A job over ssh, in an allocation or with `--join` ends 2 s later if its ranks handle SIGTERM. A shutdown in those seconds has a finished job run again.
+**Cost.** A job over ssh, in an allocation or with `--join` ends 2 s later if its ranks handle SIGTERM. A shutdown in those seconds [has a finished job run again](shutdown-just-after-the-end-reruns-the-job.md).

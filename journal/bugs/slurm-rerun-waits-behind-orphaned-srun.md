@@ -16,5 +16,5 @@ The same mistake was in an allocation that has lost a node, where every step ove
 
 **Test.** `tests/launch/under_slurm/test_slurm_orphaned_step.py`.
 
-**Cost.** Such a start takes about 31 s with the default options. A start that has had no call after a second asks `scontrol` once more.
+**Cost.** Such a start takes about 31 s with the default options by their sum, and took 42 s in the test, where a step's daemon is frozen. A start that has had no call after a second asks `scontrol` once more.
 A step whose `srun` is on another host is still waited for as a living one.

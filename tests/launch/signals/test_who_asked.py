@@ -16,6 +16,7 @@ import slurm
 import ssh_hosts
 from harness import LaunchTest, wait_until
 from job_test import SLUICE
+from open_bug import open_bug
 
 STOPPABLE = SLUICE.parents[1] / "tests/stoppable"
 WRAPPER = ("sh", "-c", '"$@"; exit $?', "sh")
@@ -158,6 +159,15 @@ class OverSsh(Table, ssh_hosts.SshTest):
         self.signal_hosts([1])
         time.sleep(1)
         (self.directory / "copied").touch()
+        self.assertEqual((run.code, len(run.lines("finished"))), (0, 2), run.err)
+
+    @open_bug("shutdown-just-after-the-end-reruns-the-job", r"\((0, 4|75, 2)\) != \(0, 2\)|timed out")
+    def test_nor_when_a_host_shuts_down_just_after_its_ranks_end(self):
+        (self.directory / "stop").touch()
+        [run] = self.launch("-n", 2, *RESTART, *SAVES)
+        wait_until(lambda: len(run.lines("finished")) >= 2, "the ranks' end")
+        wait_until(lambda: "stoppable" not in self.processes_on(1).values(), "the rank's exit")
+        self.signal_hosts([1])
         self.assertEqual((run.code, len(run.lines("finished"))), (0, 2), run.err)
 
     def test_the_time_limit_ends_the_wait_for_a_restart(self):

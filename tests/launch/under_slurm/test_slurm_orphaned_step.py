@@ -9,6 +9,7 @@ import processes
 import slurm
 from harness import subject, sums, wait_until
 from job_test import SLUICE
+from open_bug import open_bug
 
 SCRIPT = '"$0" run -n 3 "$1" until never & echo front $!; wait; exec "$0" run -n 3 "$1" sum'
 
@@ -36,23 +37,30 @@ class OrphanedStep(slurm.SlurmTest):
         self.assertEqual(run.process.wait(200), 0, run.err)
 
     def test_a_rerun_does_not_wait_behind_the_srun_of_a_killed_front(self):
-        self.check_rerun_after_a_lost_node(45)
+        self.check_rerun_after_a_lost_node()
 
     def test_it_does_not_wait_for_the_steps_of_its_arrays_other_tasks(self):
         sibling = "echo StepId=1_0.0 SrunHost:Pid=elsewhere:1"
         env = self.with_stand_in("scontrol", sibling)
-        self.check_rerun_after_a_lost_node(120, {**env, "SLURM_ARRAY_TASK_ID": "1"})
+        self.check_rerun_after_a_lost_node({**env, "SLURM_ARRAY_TASK_ID": "1"})
 
     def test_it_does_not_wait_for_a_stranger_that_has_a_dead_sruns_id(self):
         stranger = self.start_command("sleep", 1000)
         env = self.with_stand_in(
             "scontrol", f"echo StepId=1.9 SrunHost:Pid=$(hostname):{stranger.pid}"
         )
-        self.check_rerun_after_a_lost_node(120, env)
+        self.check_rerun_after_a_lost_node(env)
 
     def test_a_slow_start_needs_no_answer_from_the_controller(self):
-        self.with_stand_in("srun", "sleep 2")
-        env = self.with_stand_in("scontrol", "sleep 40")
+        self.check_start_without_the_controller(2, "sleep 40")
+
+    @open_bug("second-look-at-steps-blocks-the-front", "cannot reach the job's front|timed out")
+    def test_nor_does_a_start_of_over_20_s(self):
+        self.check_start_without_the_controller(21, "[ -e back ] || { sleep 18; touch back; }")
+
+    def check_start_without_the_controller(self, seconds, outage):
+        self.with_stand_in("srun", f"sleep {seconds}")
+        env = self.with_stand_in("scontrol", outage)
         job = (SLUICE, "run", "-n", 3, subject(), "sum")
         run = self.start_command("salloc", "-Q", "-N", 3, *job, env=env)
         self.assertEqual((run.code, run.lines("rank ")), (0, sums(3)), run.err)
@@ -63,7 +71,7 @@ class OrphanedStep(slurm.SlurmTest):
         script.chmod(0o755)
         return {"PATH": f"{self.directory}:{os.environ['PATH']}"}
 
-    def check_rerun_after_a_lost_node(self, seconds, env=None):
+    def check_rerun_after_a_lost_node(self, env=None):
         run = self.start_command(
             "salloc", "-Q", "-N", 3, "sh", "-c", SCRIPT, SLUICE, subject(), env=env
         )
@@ -74,7 +82,7 @@ class OrphanedStep(slurm.SlurmTest):
         processes.send_signal([step_daemon], signal.SIGSTOP)  # so its task's end is never told
         processes.send_signal([front], signal.SIGKILL)
         try:
-            processes.wait_until(lambda: set(sums(3)) <= set(run.lines()), seconds, "the rerun")
+            processes.wait_until(lambda: set(sums(3)) <= set(run.lines()), 120, "the rerun")
         finally:
             processes.send_signal([step_daemon], signal.SIGCONT)
         self.assertEqual(run.code, 0, run.err)
