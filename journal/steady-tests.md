@@ -236,3 +236,8 @@ In seven traced failures the collector took the local greedy sender's 10,065 mes
 0.5 ms for each while a modest sender is awaited, which gives them at least 2.5 s.
 
 Its reviewer planted two bugs. One always grants to the greedy senders first, and nothing else while a grant runs: both the old test and the new failed every run. The other only takes the lowest waiting sender and not the next in turn, and neither test noticed.
+
+## The fence's tests under ASan need the host
+
+Thirteen of them take six minutes of processor time, and `ctest` starts about eight at once. Beside other work that kept the load at 100 to 360, eight missed their deadlines in one run, and seven in another.
+Once most of that work had ended, all passed twice, as did those of `1de659c8` in turn with them, with the same processor time. We changed nothing.
