@@ -18,7 +18,9 @@ Two testers who wrote none of the fixes checked `0443da8e`, after which only tes
 | Fortran programs that `bed7af62` built: 1,914 cases of the sweep | None that was right has changed. 155 give wrong data until they are rebuilt, against 187 before. Two of those, which are not legal Fortran, used to be errors |
 | 27 reports of `bd9037a` and `bed7af62` | All open, and each text is the one that its own version printed |
 
-They did not run the manual's recipes for installing, CMake, Meson and gdbserver, cuts among 512 nodes, or anything on several machines. What the fixes cost has [a page of its own](cost-of-the-fixes.md).
+The developers ran [`make test-100-ms`](bugs/recovery-over-100-ms.md#on-one-host), and once each the 47 tests of `make test-verdict` that `make test` leaves out. None of those failed; two are of open bugs that did not show.
+
+The testers did not run the manual's recipes for installing, CMake, Meson and gdbserver, cuts among 512 nodes, or anything on several machines. What the fixes cost has [a page of its own](cost-of-the-fixes.md).
 
 ## Failures of outside programs that are not ours
 

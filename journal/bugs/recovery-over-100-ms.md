@@ -27,6 +27,13 @@ By default the second tree and the fence had already hidden such losses: none of
 With 4,096 ranks as 1,000 nodes of one virtual host of 32 cores, it depends on how much processor time that host loses to others. When it lost 12%, none of 100
 recoveries in an incast and 14 of 200 in a storm were over, and the longest took 171 ms. When it lost 27%, 41 of 99 and 113 of 206 were over, and the longest took 305 ms.
 
+With the fixes of 0.2.0, we ran `make test-100-ms` twice, on an idle host that lost at most 2% of its time:
+
+| Case | Over 100 ms | Median, ms | Longest, ms |
+|---|---|---|---|
+| Incast | 0 of 100, and 0 of 100 | 34 and 30 | 49 and 41 |
+| Storm | **3 of 178, and 7 of 184** | 54 and 49 | 110 and 121 |
+
 There the slow recoveries wait for a processor. We ran both cases as 100 nodes on 3 cores, which is as crowded, with a prefill of 57 MiB. For that
 trial each agent logged every record of a recovery, and the kernel's count of its time on the run queue at each sleep and waking. From the last resume
 we followed the records back to the first rejection. In the storm, 23 of 106 recoveries were reported as over 100 ms, and the longest as 135 ms. By the
