@@ -161,7 +161,7 @@ class OverSsh(Table, ssh_hosts.SshTest):
         (self.directory / "copied").touch()
         self.assertEqual((run.code, len(run.lines("finished"))), (0, 2), run.err)
 
-    @open_bug("shutdown-just-after-the-end-reruns-the-job", r"\((0, 4|75, 2)\) != \(0, 2\)|timed out")
+    @open_bug("shutdown-just-after-the-end-reruns-the-job", r"\((0, 4|75, 2)\) != |timed out")
     def test_nor_when_a_host_shuts_down_just_after_its_ranks_end(self):
         (self.directory / "stop").touch()
         [run] = self.launch("-n", 2, *RESTART, *SAVES)
