@@ -70,3 +70,16 @@ if(NOT SLUICE_SANITIZE)  # a sanitizer must be the first library loaded
   sluice_job_tests(clock WallClock 1)
 endif()
 set_tests_properties(fault.processes.Fatal.kills_at_peak_traffic PROPERTIES COST ${starts_first})
+# A fault that ends after 11.5 s is fatal only if it is the only one, and an agent's wait of a
+# second for a core is another. So these run beside few others.
+set_tests_properties(
+  fault.network.Fatal.cut_too_long
+  fault.network.Fatal.outward_cut_too_long
+  fault.network.Fatal.inward_cut_too_long
+  fault.network.Fatal.cut_while_nothing_is_sent
+  fault.congestion.Fatal.machine_stopped_too_long
+  fault.congestion.Fatal.cut_too_long
+  fault.large_messages.Fatal.cut_too_long
+  fault.collectives.Fatal.cut_too_long
+  fault.lanes.OnTheNetwork.a_cut_is_fatal_although_the_links_were_idle
+  PROPERTIES PROCESSORS 6 LABELS whole_machine COST 0)
