@@ -1,6 +1,6 @@
 # The last check of 0.2.0
 
-Two testers who wrote none of the fixes checked `0443da8e`, after which only tests and documents changed. They shared one host of 32 cores, whose load was 60 to 1,170, so they judged no promise of milliseconds.
+Two testers who wrote none of the fixes checked `0443da8e`, after which only tests, their order and documents changed. They shared one host of 32 cores, whose load was 60 to 1,170, so they judged no promise of milliseconds.
 
 | Check | Result |
 |---|---|

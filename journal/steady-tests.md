@@ -247,5 +247,6 @@ Once most of that work had ended, all passed twice, as did those of `1de659c8` i
 In one run of all the checks, `inward_cut_too_long` and `cut_while_nothing_is_sent` both outlived their cuts of 11.5 s under ASan. They had started within seconds of each other, among some 25 other jobs of 24 ranks.
 An agent that [waits a second for a processor](bugs/starved-agent-kills-job.md) is excused, and so is [a cut that heals beside another fault](bugs/healed-cut-is-survived.md). We infer that this was the cause, since the verdicts were not traced.
 
-With 16 such jobs on 16 cores, all passed, on the final code and on `1de659c8` alike. With 16 on 6 cores most never reached their fault, and one job of each version outlived its cut. So the latest fixes are not needed for it.
-The nine tests of this kind now run beside few others, in a phase of their own. Their faults, limits and workloads are unchanged. They no longer meet a crowded host, where the two open bugs remain.
+With 16 such jobs on 16 cores, all passed, on the final code and on `1de659c8` alike. With 16 on 6 cores most never reached their fault, and one job of each version outlived its cut. So it predates the latest fixes.
+Nine tests of faults that heal after 11.5 s now run beside few others, in a phase of their own. Their faults, limits and workloads are unchanged. They no longer meet a crowded host, where the two open bugs remain, and no test forces a cut beside a starved agent.
+The three `stopped_too_long` tests of `fault.processes.Fatal` passed in that run, and still run in the crowd.
