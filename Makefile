@@ -3,7 +3,7 @@
 
 tests = test-release test-asan test-tsan
 compilations = compile-release compile-asan compile-tsan
-.PHONY: all packages demo check-demo deb clean test test-quick $(tests) $(compilations) lint sim fuzz soak endurance audit \
+.PHONY: all packages demo check-demo deb clean test test-quick $(tests) $(compilations) lint tidy sim fuzz soak endurance audit \
         test-1000-nodes test-verdict test-restarts test-figures test-100-ms test-rdma audit-guests bench \
         compile-newest-gcc compile-arm compile-fuzz test-newest-gcc test-arm test-conda-packages fortran-sweep
 
@@ -38,9 +38,11 @@ test:
 	@tools/install-packages build test deb lint
 	@tools/run-checks $(MEANWHILE)
 
-# For use between merges.
+# For use between merges. clang-tidy reads only the sources that differ from the commit SINCE.
+SINCE ?= main
 test-quick: compile-release
-	ctest --preset quick -j $(shell nproc)
+	@tools/install-packages lint
+	@tools/run-quick-checks $(SINCE)
 
 $(tests): test-%: compile-%
 	ctest --preset $* -j $(shell nproc)
@@ -56,6 +58,10 @@ lint:
 	@tools/install-packages build lint
 	@cmake --preset release > /dev/null
 	tools/lint
+
+# The same for a build that is being tested, and so must not be configured again.
+tidy:
+	@tools/lint
 
 # ---- Other platforms, and other people's builds. The first and the last need micromamba.
 
