@@ -687,3 +687,9 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | NR90 | In `no_sender_starves`, the collector slows down after a quarter of its messages, while a modest sender is still awaited (dd056457) | **The old test was wrong,** since [it took a sender without a processor for a starved one](steady-tests.md#senders-that-had-not-run). **The new one has the same bound, and is as strict about the order of grants:** with the greedy senders always served first, each form failed 16 of 16 runs. **It is looser** about a sender that only a fast collector would starve, which the old one could not tell from a busy host. |
 | NR91 | `a_rerun_does_not_wait_behind_the_srun_of_a_killed_front` waits 120 s for the rerun, and not 45 | **Looser in time than its marked form, and equal to its first form** (a4e41c9d). The 45 s came in only to keep an expected failure short, and the rerun takes 42. The bug was a wait without end, and no document promises a time. The reviewer agreed to this number before the change. |
 | NR92 | Nine tests of faults that heal after 11.5 s [run beside few others](steady-tests.md#long-cuts-that-heal-under-asan) (4364730b) | **The same assertions, faults and limits, but looser in load,** also in the release build. The reviewer, who only read, accepts that only as setting a known open bug apart. The cause fits the code and is not proven; a sign of congestion would fit too. The reviewer asked for an expected failure with a cut beside a starved agent, which has not been written. |
+
+## The check of the loaded library
+
+| | Change | Review |
+|---|---|---|
+| LC1 | The expected failure `what_our_mpicc_built_stays_ours_with_the_systems_folder_on_the_library_path` asked for a run on Sluice. Its replacement asks for a refusal, and for MPICH only on request. `mpi.Wrappers` expects `-lsluice-check` in the link line | Not yet reviewed |

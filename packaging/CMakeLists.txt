@@ -35,6 +35,8 @@ foreach(name ${wrappers})
   install_link(bin ${name}.sluice ../${home}/bin/${name})
 endforeach()
 
+install(FILES ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-check.a DESTINATION ${home}/lib)
+
 if(SLUICE_FORTRAN)
   install(TARGETS mpichfort LIBRARY DESTINATION ${home}/lib)
   install_link(${home}/lib libmpifort.so.12 libmpichfort.so.12)

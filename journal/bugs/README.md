@@ -87,7 +87,6 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [`sluice status --watch --join` exits with 1 when machine 0 is lost, though a spare saves the job](watch-gives-up-with-machine-zero.md) |  | open |
 | [A short cut of all of machine 0's children is laid to machine 0](rack-of-all-roots-children-blames-machine-0.md) |  | open |
 | [Under another launcher, the time limit is not named if a rank's handler exits](hosted-time-limit-blames-a-rank.md) |  | open |
-| [A program that Sluice's `mpicc` has built can run on MPICH](mpicc-program-runs-on-mpich.md) |  | open |
 | [Some memory does not follow from the job's size](memory-outside-the-sum.md) | K94 | open |
 | [`MPI_Init` started the program's OpenSSL before the program had set it up](programs-openssl-started-too-early.md) | K96 | open |
 | [A test of silent processes under MPICH's `mpiexec` failed once, and nobody knows why](hydra-silence-failed-once.md) | K120 | open |
@@ -199,6 +198,8 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [With `--library system`, a rank that had exited could lose the blame to a victim](held-exit-loses-the-blame.md) |  | fixed |
 | [In a heterogeneous Slurm allocation all ranks ran on its first part](heterogeneous-allocation-uses-one-part.md) |  | fixed |
 | [`-host localhost` before each of several programs was refused](host-for-each-program-is-now-refused.md) |  | fixed |
+| [A program that Sluice's `mpicc` had built could run on MPICH, and there each rank alone](mpicc-program-runs-on-mpich.md) |  | fixed |
+| [MPICH's variables for ssh and for ports were ignored](mpichs-ssh-options-are-ignored.md) |  | fixed |
 | [The shutdown of a job's only host gave exit code 0 if that host had two names](host-under-two-names-shuts-down-with-0.md) |  | fixed |
 | [Under another launcher, `SLUICE_TIME_LIMIT` did nothing](hosted-job-ignores-the-time-limit.md) |  | fixed |
 | [Under another launcher, a watch gives 0 although a rank fails after `MPI_Finalize`](hosted-watch-ends-at-finalize.md) |  | fixed |

@@ -43,7 +43,16 @@ function(sluice_compiler_wrapper name COMPILER OPTION VARIABLE)
   configure_file(mpi/compiler_wrapper.in ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/${name} @ONLY)
   set_property(GLOBAL APPEND PROPERTY SLUICE_COMPILER_WRAPPERS ${name})
 endfunction()
-set(LIBRARIES -lmpich)
+# This goes into users' programs, so it gets none of our options, such as a sanitizer's.
+# The file is an object, which every linker takes whole. Its name makes it one of MPI's libraries.
+set(check lib/libsluice-check.a)
+add_custom_command(OUTPUT ${CMAKE_BINARY_DIR}/${check}
+                   COMMAND ${CMAKE_C_COMPILER} -O2 -fPIC -c ${CMAKE_CURRENT_LIST_DIR}/library_check.c -o ${check}
+                   WORKING_DIRECTORY ${CMAKE_BINARY_DIR}
+                   DEPENDS ${CMAKE_CURRENT_LIST_DIR}/library_check.c)
+add_custom_target(library_check DEPENDS ${CMAKE_BINARY_DIR}/${check})
+add_dependencies(mpich library_check)
+set(LIBRARIES "-lmpich -lsluice-check")
 sluice_compiler_wrapper(mpicc cc cc CC)
 # Under every name that builds look for, or they would find another MPI's further down the PATH.
 foreach(name mpicxx mpic++ mpiCC)
@@ -56,7 +65,7 @@ set(COMPILE_FLAGS [[-fallow-argument-mismatch "-B$prefix/libexec/fortran/"]])
 # The program must name libmpich itself, although it calls only libmpichfort. Otherwise a library
 # built against MPICH that comes first would load the system's. The option cannot be undone after
 # -lmpich, because CMake's FindMPI moves all -Wl options in front of the libraries.
-set(LIBRARIES "-Wl,--no-as-needed -lsluice-packing -lsluice-stubs -lmpichfort -lmpich")
+set(LIBRARIES "-Wl,--no-as-needed -lsluice-packing -lsluice-stubs -lmpichfort -lmpich -lsluice-check")
 if(SLUICE_FORTRAN)
   foreach(name mpifort mpif90 mpif77)
     sluice_compiler_wrapper(${name} gfortran fc FC)

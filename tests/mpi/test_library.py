@@ -124,16 +124,16 @@ class Wrappers(InFolder):
 
     def test_they_show_their_command(self):
         mpicc = BUILD / "bin/mpicc"
-        self.assertRegex(run(mpicc, "-show", "-cc=clang", "a.c").stdout, r"^clang -I.* a.c .*-lmpich$")
+        self.assertRegex(run(mpicc, "-show", "-cc=clang", "a.c").stdout, r"^clang -I.* a.c .*-lmpich -lsluice-check$")
         self.assertNotIn("-lmpich", run(mpicc, "-compile-info").stdout)
         run(mpicc, "-v")
 
     def test_they_answer_the_queries_of_mpich_and_of_open_mpi(self):
-        linking = f"-L{BUILD}/lib -Wl,-rpath,{BUILD}/lib -lmpich"
+        linking = f"-L{BUILD}/lib -Wl,-rpath,{BUILD}/lib -lmpich -lsluice-check"
         answers = {"-show-compile-info": f"-I{BUILD}/include", "-show-link-info": linking}
         for part, answer in (("", f"cc -I{BUILD}/include {linking}"), (":compile", f"-I{BUILD}/include"),
                              (":link", linking), (":command", "cc"), (":incdirs", f"{BUILD}/include"),
-                             (":libdirs", f"{BUILD}/lib"), (":libs", "mpich")):
+                             (":libdirs", f"{BUILD}/lib"), (":libs", "mpich sluice-check")):
             answers[f"-showme{part}"] = answers[f"--showme{part}"] = answer
         self.assertEqual({query: run(BUILD / "bin/mpicc", query).stdout.strip() for query in answers}, answers)
         self.assertRegex(run(BUILD / "bin/mpicc", "--showme:version").stdout, r"^mpicc: Sluice \d")

@@ -8,7 +8,6 @@ import unittest
 from pathlib import Path
 
 from job_test import BUILD, HYDRA, SOURCE, exit_code_of_tcp_check, scratch_folder
-from open_bug import open_bug
 
 HERE = Path(__file__).resolve().parent
 HELLO = HERE / "project" / "hello.c"
@@ -20,6 +19,9 @@ def run(*command, **variables):
                             stderr=subprocess.STDOUT, env={**os.environ, **variables})
     assert result.returncode == 0, f"{command}: {result.stdout}"
     return result.stdout
+
+
+MPICH = Path(run("cc", "-print-file-name=libmpich.so.12").strip())
 
 
 class Scratch(unittest.TestCase):
@@ -48,6 +50,12 @@ class Installed(Scratch):
         library = re.search(r"libmpich.so.12 => (\S+)", run("ldd", program))[1]
         self.assertEqual(Path(library).resolve().parent, self.prefix / "lib/sluice/lib")
         self.assertIn("2 ranks on Sluice", run(self.prefix / "bin/mpiexec.sluice", "-n", 2, program))
+        self.assert_refuses_mpich(program)
+
+    def assert_refuses_mpich(self, program):
+        with self.assertRaisesRegex(AssertionError, "has loaded another MPI library .MPICH") as failure:
+            run(*HYDRA, "-n", 2, program, LD_LIBRARY_PATH=str(MPICH.parent))
+        self.assertNotIn("ranks on", str(failure.exception))
 
     def test_nothing_looks_for_libraries_in_the_working_directory(self):
         """An empty or relative element of a RUNPATH would."""
@@ -67,12 +75,25 @@ class Installed(Scratch):
             run(self.prefix / f"bin/{wrapper}.sluice", HELLO, "-o", self.directory / wrapper)
             self.assert_is_ours(self.directory / wrapper)
 
-    @open_bug("mpicc-program-runs-on-mpich", "ranks on MPICH")
-    def test_what_our_mpicc_built_stays_ours_with_the_systems_folder_on_the_library_path(self):
+    def test_what_our_mpicc_built_runs_on_mpich_only_if_asked(self):
         program = self.directory / "beside_mpich"
         run(self.prefix / "bin/mpicc.sluice", HELLO, "-o", program)
-        folder = Path(run("cc", "-print-file-name=libmpich.so.12").strip()).parent
-        self.assertIn("2 ranks on Sluice", run(*HYDRA, "-n", 2, program, LD_LIBRARY_PATH=str(folder)))
+        self.assert_refuses_mpich(program)
+        folder = str(MPICH.parent)
+        self.assertIn("2 ranks on MPICH",
+                      run(*HYDRA, "-n", 2, program, LD_LIBRARY_PATH=folder, SLUICE_LIBRARY="system"))
+        self.assertIn("2 ranks on MPICH", run(self.prefix / "bin/sluice", "run", "-n", 2, "--library", "system",
+                                              program, LD_LIBRARY_PATH=folder))
+
+    def test_what_our_mpifort_built_refuses_mpich(self):
+        (source := self.directory / "start.f90").write_text("use mpi\ncall MPI_Init(i)\ncall MPI_Finalize(i)\nend\n")
+        run(self.prefix / "bin/mpifort.sluice", source, "-o", self.directory / "start")
+        self.assert_refuses_mpich(self.directory / "start")
+
+    def test_a_preloaded_mpich_is_refused_too(self):
+        run(self.prefix / "bin/mpicc.sluice", HELLO, "-o", self.directory / "preloaded")
+        with self.assertRaisesRegex(AssertionError, "has loaded another MPI library .MPICH"):
+            run(self.directory / "preloaded", LD_PRELOAD=str(MPICH))
 
     def test_the_module_gives_our_compilers_and_replaces_mpich_under_any_launcher(self):
         ours, theirs = self.directory / "by_module", self.directory / "with_rpath"

@@ -1,18 +1,15 @@
 // For a list of hosts, ssh runs a keeper on each. The invitation goes on its standard input, where
 // `ps` does not show it, and the user's command and variables go over the keeper's own line.
-#include <elf.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include <fstream>
 #include <iostream>
-#include <iterator>
 #include <map>
-#include <sstream>
 
 #include "launch/net/interfaces.h"
 #include "launch/process/surroundings.h"
 #include "launch/starters/commands.h"
+#include "launch/starters/login_command.h"
 #include "launch/starters/starter.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
@@ -26,23 +23,6 @@ constexpr std::ptrdiff_t kMostLoginsToOneHost = 4;
 constexpr int kSshsOwnFailure = 255;
 constexpr Duration kLeastPause = std::chrono::seconds(5);
 constexpr Duration kPauseForReboot = std::chrono::seconds(10);
-
-// A user's script of that name is promised only the host and a command.
-bool is_ssh_itself(const std::string& program) {
-  if (!program.ends_with("/ssh")) return program == "ssh";
-  return std::ifstream(program).get() == ELFMAG0;
-}
-
-std::vector<std::string> login_command() {
-  const char* const chosen = std::getenv("SLUICE_SSH");
-  std::istringstream text(chosen ? chosen : "");
-  std::vector<std::string> words{std::istream_iterator<std::string>(text), {}};
-  // A terminal would echo the invitation, with its secret. Of several such options the last counts.
-  if (!words.empty() && is_ssh_itself(words[0]))
-    words.emplace(std::ranges::find(words, "--"), "-T");
-  if (!words.empty()) return words;
-  return {"ssh", "-T", "-x", "-o", "BatchMode=yes", "-o", "ConnectTimeout=10"};
-}
 
 // ssh hands its words to the remote user's shell. A plain path stays bare, for commands that do
 // not.
@@ -147,7 +127,7 @@ class SshStarter : public Starter {
     invitation_.keeper = keeper;
     std::vector<std::string> command{own_program_, kKeeperCommand};
     if (!is_name_of_this_host(hosts_[keeper])) {
-      command = login_command();
+      command = login_command_;
       command.insert(command.end(),
                      {hosts_[keeper], quoted_for_shell(own_program_), kKeeperCommand});
     }
@@ -158,6 +138,7 @@ class SshStarter : public Starter {
 
   const std::vector<std::string>& hosts_;
   const Duration longest_fault_;
+  const std::vector<std::string> login_command_ = login_command();
   const std::string own_program_ = own_program_as_called();
   Invitation invitation_;
   KeeperId next_keeper_ = 0;

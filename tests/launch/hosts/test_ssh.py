@@ -80,6 +80,24 @@ class Starting(ssh_hosts.SshTest):
         (self.directory / "stop").touch()
         self.assert_sums([run], 3)
 
+    def test_other_mpis_variables_for_ssh_are_honoured(self):
+        """The options lead to another host than the one that is named."""
+        elsewhere = f"-o HostName={C}"
+        (script := self.directory / "login").write_text(f'#!/bin/sh\nexec ssh {elsewhere} "$@"\n')
+        script.chmod(0o755)
+        for variables, host in (({"HYDRA_LAUNCHER_EXTRA_ARGS": elsewhere}, "2"),
+                                ({"HYDRA_LAUNCHER": "rsh", "HYDRA_LAUNCHER_EXEC": str(script)}, "2"),
+                                ({"I_MPI_HYDRA_BOOTSTRAP_EXEC_EXTRA_ARGS": elsewhere}, "2"),
+                                ({"OMPI_MCA_plm_rsh_args": elsewhere}, "2"),
+                                ({"HYDRA_LAUNCHER_EXTRA_ARGS": elsewhere, "SLUICE_SSH": "ssh"}, "0"),
+                                ({"HYDRA_BOOTSTRAP": "slurm", "HYDRA_LAUNCHER_EXTRA_ARGS": "--external-launcher"}, "0")):
+            self.assert_placed(self.mpiexec("-hosts", A, env=variables), host)
+
+    def test_other_mpis_ways_to_log_in_that_we_lack_are_refused(self):
+        for variables in ({"HYDRA_LAUNCHER": "fork"}, {"OMPI_MCA_plm_rsh_agent": "ssh : rsh"},
+                          {"HYDRA_BOOTSTRAP": "slurm", "HYDRA_LAUNCHER_EXTRA_ARGS": "--container=image"}):
+            self.assert_refused(self.mpiexec("-hosts", A, env=variables), "SLUICE_SSH")
+
 
 class Running(ssh_hosts.SshTest):
     def test_exit_codes_are_those_of_one_machine(self):
