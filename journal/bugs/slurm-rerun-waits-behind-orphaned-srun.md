@@ -16,5 +16,5 @@ The same mistake was in an allocation that has lost a node, where every step ove
 
 **Test.** `tests/launch/under_slurm/test_slurm_orphaned_step.py`.
 
-**Cost.** Such a start takes about 31 s with the default options by their sum, and took 42 s in the test, where a step's daemon is frozen. A start that has had no call after a second asks `scontrol` once more.
+**Cost.** Such a start takes about 31 s with the default options by their sum, and 39 s in the test, where `scancel` waits 10 s for a frozen daemon. It took 41 while our own 2 s came after those, and not beside them. Cutting `scancel` short would gain 8 s more, but its wait is what lets a node that only stalls kill its ranks before the next job starts. A start that has had no call after a second asks `scontrol` once more.
 A step whose `srun` is on another host is still waited for as a living one.

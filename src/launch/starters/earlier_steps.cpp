@@ -98,8 +98,9 @@ void EarlierSteps::ask(const std::string& scontrol) {
 bool EarlierSteps::outwait(const std::string& step, Orphan& orphan) {
   if (os::now() < orphan.until) return true;
   if (orphan.is_cancelled) return false;
-  output_of(fmt::format("scancel --signal=KILL {} < /dev/null 2>&1", step));
+  // From now, since scancel signals every node at once, and then waits 10 s for one that is lost.
   orphan = {os::now() + kTimeToCancel, true};
+  output_of(fmt::format("scancel --signal=KILL {} < /dev/null 2>&1", step));
   return true;
 }
 

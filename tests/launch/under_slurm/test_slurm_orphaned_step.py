@@ -37,7 +37,7 @@ class OrphanedStep(slurm.SlurmTest):
         self.assertEqual(run.process.wait(200), 0, run.err)
 
     def test_a_rerun_does_not_wait_behind_the_srun_of_a_killed_front(self):
-        self.check_rerun_after_a_lost_node()
+        self.check_rerun_after_a_lost_node(seconds=45)
 
     def test_it_does_not_wait_for_the_steps_of_its_arrays_other_tasks(self):
         sibling = "echo StepId=1_0.0 SrunHost:Pid=elsewhere:1"
@@ -71,7 +71,7 @@ class OrphanedStep(slurm.SlurmTest):
         script.chmod(0o755)
         return {"PATH": f"{self.directory}:{os.environ['PATH']}"}
 
-    def check_rerun_after_a_lost_node(self, env=None):
+    def check_rerun_after_a_lost_node(self, env=None, seconds=120):
         run = self.start_command(
             "salloc", "-Q", "-N", 3, "sh", "-c", SCRIPT, SLUICE, subject(), env=env
         )
@@ -82,7 +82,7 @@ class OrphanedStep(slurm.SlurmTest):
         processes.send_signal([step_daemon], signal.SIGSTOP)  # so its task's end is never told
         processes.send_signal([front], signal.SIGKILL)
         try:
-            processes.wait_until(lambda: set(sums(3)) <= set(run.lines()), 120, "the rerun")
+            processes.wait_until(lambda: set(sums(3)) <= set(run.lines()), seconds, "the rerun")
         finally:
             processes.send_signal([step_daemon], signal.SIGCONT)
         self.assertEqual(run.code, 0, run.err)
