@@ -693,3 +693,10 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | | Change | Review |
 |---|---|---|
 | LC1 | The expected failure `what_our_mpicc_built_stays_ours_with_the_systems_folder_on_the_library_path` asked for a run on Sluice. Its replacement asks for a refusal, and for MPICH only on request. `mpi.Wrappers` expects `-lsluice-check` in the link line | Not yet reviewed |
+
+## NR91 and NR92, made strict again
+
+| | Change | Review |
+|---|---|---|
+| NR93 | `a_rerun_does_not_wait_behind_the_srun_of_a_killed_front` waits 45 s again (NR91) | **Restored.** The rerun [takes 39 s](bugs/slurm-rerun-waits-behind-orphaned-srun.md), nearly all of it timers. |
+| NR94 | The nine tests of NR92 stay beside few others. What a crowd did to them by chance is now [forced](steady-tests.md#a-cut-beside-a-starved-agent): three unit tests in virtual time, and an expected failure on real processes | Not reviewed yet. |

@@ -248,5 +248,27 @@ In one run of all the checks, `inward_cut_too_long` and `cut_while_nothing_is_se
 An agent that [waits a second for a processor](bugs/starved-agent-kills-job.md) is excused, and so is [a cut that heals beside another fault](bugs/healed-cut-is-survived.md). We infer that this was the cause, since the verdicts were not traced.
 
 With 16 such jobs on 16 cores, all passed, on the final code and on `1de659c8` alike. With 16 on 6 cores most never reached their fault, and one job of each version outlived its cut. So it predates the latest fixes.
-Nine tests of faults that heal after 11.5 s now run beside few others, in a phase of their own. Their faults, limits and workloads are unchanged. They no longer meet a crowded host, where the two open bugs remain, and no test forces a cut beside a starved agent.
+Nine tests of faults that heal after 11.5 s now run beside few others, in a phase of their own. Their faults, limits and workloads are unchanged. They no longer meet a crowded host, where the two open bugs remain.
 The three `stopped_too_long` tests of `fault.processes.Fatal` passed in that run, and still run in the crowd.
+
+## A cut beside a starved agent
+
+The crowd tested those cuts beside waits for a processor, but only by chance. So we forced one wait beside one cut in 4,752 jobs of 20 machines in virtual time: cuts of 9.5 and 11.5 s, of the root, an inner machine and a leaf, with and without datagrams,
+and waits of 0.3, 0.9, 1.2 and 3 s that began at each half second from 4 s before the cut. No cut of 9.5 s ended a job. A cut of 11.5 s was survived in just these cases:
+
+| Who waits | For | When |
+|---|---|---|
+| the machine that is cut off | 1.2 s or more | so that the wait ends in the cut's last 5 s, or spans its end |
+| the parent of a leaf that is cut off, or every machine | 0.9 s or more | anywhere within the cut |
+| either end | 1.2 s or more | across the cut's beginning |
+| a leaf that is cut off, without datagrams | 0.3 s or more | across the cut's end |
+
+So the inference above was right in kind, and the cause is wider than we thought: a leaf's cut has only its parent for a judge, and that leaves its own pauses out.
+
+| Way | Why not, or why |
+|---|---|
+| put the nine back into the crowd | they would fail by chance, on a bug that is known |
+| count a wait against the peer if nothing came from it before, during or after | not built. It would end the first row, and part of the second. But a machine whose short cut a wait has drawn out then loses its excuse, and a healthy job could end, to end one whose results are right |
+| **force both sides of the line** | `LinkVerdict.*Processor*` demands the right verdict while every agent is starved for 0.3 s of each 0.5 s, and beside waits of 3 s outside the table. `an_agent_waits_for_a_processor_during_its_long_cut` starves a real agent under a quota, and is an expected failure of [the open bug](bugs/healed-cut-is-survived.md) |
+
+The first unit test fails if pauses count from 0.2 s, and the second if an excuse lasts 15 s. The third, of a short cut and a wait that add up, was never seen to fail: it passes even if peers ignore the excuse, as does the older test of that flag. So deleting the flag is worth a try. Cuts in one direction, and the workloads of the nine, meet no forced wait.

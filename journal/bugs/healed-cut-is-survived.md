@@ -17,7 +17,7 @@ A plain cut has such a twin as well, but only with [a gap of under 20 ms](faults
 A cut before all links are up looks like [a path that is slow to open](loss-during-start-told-late.md). A job that outlives a long cut loses nothing, and a cut that lasts is still fatal, so the doubt goes to the job.
 
 **Test.** Expected to fail, in `tests/fault/test_open_verdict.py`:
-`test_both_ends_pause_during_a_long_cut` and `test_a_long_cut_begins_before_all_links_are_up`.
+`test_both_ends_pause_during_a_long_cut`, `test_an_agent_waits_for_a_processor_during_its_long_cut` ([which waits do that](../steady-tests.md#a-cut-beside-a-starved-agent)) and `test_a_long_cut_begins_before_all_links_are_up`.
 
 **Review.** A second reader rejected an earlier argument, whose twin needed a cut aimed at each repeated packet. Without those, a gap of 4 s leaves bytes and connections in the kernel, and a long cut does not.
 The argument above needs no such cuts. Another reader found it valid for its one case, in which both ends pause, and for no other. That reader did not repeat the captures, and notes that they must have included ARP, which we have not checked.

@@ -10,7 +10,8 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 import processes
 from network import TRUNKS, Network, run
 from open_bug import open_bug
-from recorded_job import FOR_GOOD_S, ONLY_DELAY_S, stop_for, strike
+from recorded_job import FATAL_S, FOR_GOOD_S, ONLY_DELAY_S, stop_for, strike
+from starvation import Starver
 from test_false_alarms import starve_and_cut
 from test_verdict import VerdictTest, flood, tries, two_racks
 from traffic_job import follow
@@ -159,6 +160,18 @@ class OutlivesALongFault(VerdictTest):
         follow((0, lambda: network.cut([1], 13)),
                (3, lambda: stop_for(job.machine_pids(0) + job.machine_pids(1), 6)))
         self.assert_told_in_time(job, at, [0, 1])
+
+    @open_bug("healed-cut-is-survived", UNTOLD)
+    def test_an_agent_waits_for_a_processor_during_its_long_cut(self):
+        starver = Starver(self)
+        network, job = self.start_ring(4)
+        at = time.time()
+        try:
+            follow((0, lambda: network.cut([2], FATAL_S)),
+                   (7, lambda: starver.starve([job.agent_pid(2)], 3)))
+            self.assert_told_in_time(job, at, network.machines)
+        finally:
+            processes.kill_descendants()  # the cgroup must be empty before it can go
 
     @open_bug("healed-cut-is-survived", UNTOLD)
     def test_a_long_cut_begins_before_all_links_are_up(self):

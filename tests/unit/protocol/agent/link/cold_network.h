@@ -37,6 +37,9 @@ class ColdNetwork {
     Time read_clock() const override { return network.now; }
     void on_job_failed(const JobFailure&) override { failed_at = network.now; }
     Time last_heartbeat(RankId) const override { return network.now; }
+    Duration waited_for_processor_since(Time then) const override {
+      return std::max(starved_until - then, Duration{});
+    }
     JobTotals totals() const override { return {}; }
 
     ColdNetwork& network;
@@ -46,6 +49,7 @@ class ColdNetwork {
     Time opens_no_path_until{};
     Time cut_until{};  // packets from it and to it wait until then, on warm paths too
     Time paused_until{};
+    Time starved_until{};  // the end of its last pause that was a wait for a processor
     std::vector<std::function<void()>> unread;  // datagrams, and all that came in a pause
     bool is_dead = false;
     std::size_t packets_delivered = 0;
@@ -70,6 +74,9 @@ class ColdNetwork {
   void cut_rack(NodeId first, NodeId last, Duration length);
   void cut_path(NodeId a, NodeId b, Duration length);
   void pause(NodeId node, Duration length) { hosts[node].paused_until = now + length; }
+  void starve(NodeId node, Duration length) {
+    hosts[node].paused_until = hosts[node].starved_until = now + length;
+  }
 
   void run(Duration length);
   // Until every machine has started or failed, or the time is up.

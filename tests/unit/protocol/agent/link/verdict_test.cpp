@@ -392,6 +392,60 @@ TEST(LinkVerdict, AWaitForAProcessorIsOnlyDelayUntilTheDeadline) {
   }
 }
 
+// How many of 20 machines fail after a cut of `victim`, during which `disturb` is called twice a
+// second.
+std::size_t failed_after_cut(NodeId victim, Duration length, bool has_datagrams,
+                             const std::function<void(RunningJob&, Duration)>& disturb) {
+  RunningJob job(20, has_datagrams);
+  job.hosts[victim].cut_until = job.now + length;
+  for (Duration elapsed{}; elapsed < 11s; elapsed += 500ms) {
+    disturb(job, elapsed);
+    job.run(500ms);
+  }
+  job.run(19s);
+  return job.count_failed();
+}
+
+TEST(LinkVerdict, ShortWaitsOfEveryAgentForAProcessorChangeNoVerdictOnACut) {
+  const auto crowd = [](RunningJob& job, Duration) {
+    for (const auto& host : job.hosts) job.starve(host.self, 300ms);
+  };
+  for (const NodeId victim : {0, 1, 17}) {
+    for (const bool has_datagrams : {true, false}) {
+      EXPECT_EQ(failed_after_cut(victim, 9500ms, has_datagrams, crowd), 0u) << victim;
+      EXPECT_EQ(failed_after_cut(victim, 11500ms, has_datagrams, crowd), 20u) << victim;
+    }
+  }
+}
+
+// The waits that do excuse one are an open bug: see journal/bugs/healed-cut-is-survived.md.
+TEST(LinkVerdict, ALongWaitForAProcessorExcusesNoCutThatAnotherMachineCanTime) {
+  struct Case {
+    NodeId victim;
+    NodeId starved;
+    Duration from;
+  };
+  for (const Case c :
+       {Case{0, 0, 2s}, {1, 1, 2s}, {17, 17, 2s}, {1, 0, 8s}, {1, 17, 8s}, {17, 5, 8s}}) {
+    const auto starve = [c](RunningJob& job, Duration elapsed) {
+      if (elapsed == c.from) job.starve(c.starved, 3s);
+    };
+    for (const bool has_datagrams : {true, false})
+      EXPECT_EQ(failed_after_cut(c.victim, 11500ms, has_datagrams, starve), 20u) << c.starved;
+  }
+}
+
+TEST(LinkVerdict, AShortCutAndAWaitForAProcessorAtEitherEndDoNotAddUp) {
+  for (const auto& [victim, starved] : kNeighbours) {
+    for (const NodeId node : {victim, starved}) {
+      const auto at_the_end = [node](RunningJob& job, Duration elapsed) {
+        if (elapsed == 9s) job.starve(node, 3s);
+      };
+      EXPECT_EQ(failed_after_cut(victim, 9500ms, true, at_the_end), 0u) << victim << ", " << node;
+    }
+  }
+}
+
 TEST(LinkVerdict, ABusyLinkNeedsNoQuestionToKnowThatItsPeerLives) {
   FakeNetwork network;
   network.passes_datagrams = false;
