@@ -20,7 +20,7 @@ def make_cgroup():
         group = Path(tempfile.mkdtemp(prefix="sluice-test-",
                                       dir=root / "cpu" if (root / "cpu").is_dir() else root))
     except OSError as error:
-        raise unittest.SkipTest(f"no cgroup can be made: {error}")
+        raise unittest.SkipTest(f"no cgroup can be made: {error}") from error
     if (group / "cpu.max").exists():
         return group, lambda on: (group / "cpu.max").write_text("1000 1000000" if on else "max")
     if (group / "cpu.cfs_quota_us").exists():
