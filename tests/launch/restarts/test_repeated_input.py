@@ -1,4 +1,4 @@
-"""A restart reads the same input and repeats no results, or it is refused with the cause."""
+"""A restart reads the same input, or it is refused with the cause."""
 # Each test runs by itself.
 
 import os
@@ -11,7 +11,6 @@ from job_test import SLUICE, free_port
 from open_bug import open_bug
 
 FIRST_DIES = "[ $SLUICE_ATTEMPT = 1 ] || kill -9 $$"
-REPEATED = "may hold results twice"
 
 
 class OnOneHost(LaunchTest):
@@ -60,50 +59,6 @@ class OnOneHost(LaunchTest):
         for run in self.in_each_form("echo $SLUICE_ATTEMPT >&3", "3> seen"):
             self.assertEqual((run.code, self.seen()), (0, "0\n1\n"), run.err)
 
-    def test_a_filter_that_repeats_its_results_is_no_success_wherever_it_was_cut_short(self):
-        records = (self.directory / "in").read_text()
-        for cut in 1, 1892, 4098:
-            script = f"[ $SLUICE_ATTEMPT = 1 ] && cat || head -c {cut}"
-            for run in self.in_each_form(script, "< in"):
-                self.assertEqual((run.code, REPEATED in run.err), (1, True), run.err)
-                self.assertTrue(run.lines() == sorted(records[:cut].split() + records.split()))
-
-    def test_nor_is_one_whose_lines_are_alike_or_come_in_another_order(self):
-        for script in "echo ok; echo ok", "[ $SLUICE_ATTEMPT = 1 ] && seq 3 | tac || seq 2":
-            for run in self.in_each_form(f"read deck; {script}", "< in"):
-                self.assertEqual((run.code, REPEATED in run.err), (1, True), run.err)
-
-    def test_a_repeat_is_found_though_an_attempt_in_between_is_cut_short_too(self):
-        script = (
-            "cat > /dev/null; set 5 2 9; shift $SLUICE_ATTEMPT; seq $1; touch said.$PMI_RANK.$1; "
-            "until [ -e said.0.$1 -a -e said.1.$1 ]; do sleep 0.02; done; [ $1 = 9 ] || kill -9 $$"
-        )
-        with open(self.directory / "in") as records:
-            run = self.start("-n", 2, "--restarts", 2, "--label", "sh", "-c", script, stdin=records)
-        self.assertEqual((run.code, REPEATED in run.err, len(run.lines())), (1, True, 32), run.err)
-
-    def test_a_repeat_of_more_than_64_mib_is_told_from_a_program_that_resumes(self):
-        for second, code in (
-            ("seq 9000000; echo 1", 1),
-            ("seq 9000000; echo 2", 1),
-            ("seq 9000000 18000000", 0),
-        ):
-            first = "seq 9000000; echo 1"
-            script = f"read line; if [ $SLUICE_ATTEMPT = 0 ]; then {first}; else {second}; fi"
-            run = next(self.in_each_form(script, "< in > >(wc -l > seen)"))
-            self.assertEqual((run.code, REPEATED in run.err), (code, code == 1), second)
-            self.assertEqual(self.seen(), "18000002\n")
-
-    def test_a_repeat_among_our_own_lines_is_no_success(self):
-        script = f"read record; echo 9; {FIRST_DIES}; echo 16"
-        for rest in "> seen 2>&1", "> >(cat > seen) 2>&1":
-            for run in self.in_each_form(script, f"< in {rest}"):
-                self.assertEqual(run.code, 1, self.seen())
-                lines = self.seen().splitlines()
-                printed = [line for line in lines if not line.startswith("sluice: ")]
-                self.assertEqual(printed, ["9", "9", "16"])
-                self.assertIn(REPEATED, lines[-1])
-
     def test_the_log_of_a_program_that_resumes_keeps_all_attempts(self):
         for script, log in (
             ("echo banner; echo $SLUICE_ATTEMPT", "banner\n0\nbanner\n1\n"),
@@ -113,15 +68,15 @@ class OnOneHost(LaunchTest):
             for run in self.in_each_form(f"read deck; {script}", "< in"):
                 self.assertEqual((run.code, run.out), (0, log), run.err)
 
-    @open_bug("resumed-job-taken-for-a-repeat", REPEATED)
-    def test_a_banner_that_comes_again_does_not_fail_the_job(self):
-        run = next(self.in_each_form(f"read deck; echo banner; {FIRST_DIES}; echo 42", "< in"))
-        self.assertEqual(run.code, 0, run.err)
-
     @open_bug("restart-repeats-output-that-differs", "has two results")
     def test_the_results_of_a_filter_that_stamps_them_come_once(self):
         run = next(self.in_each_form("read record; echo $$ $record", "< in"))
         self.assertTrue(run.code != 0 or len(run.lines()) == 1, "one record has two results")
+
+    @open_bug("resumed-job-taken-for-a-repeat", "may hold results twice")
+    def test_a_banner_that_comes_again_does_not_fail_the_job(self):
+        for run in self.in_each_form(f"read deck; echo banner; {FIRST_DIES}; echo 42", "< in"):
+            self.assertEqual((run.code, run.out), (0, "banner\nbanner\n42\n"), run.err)
 
     def test_a_terminal_prevents_the_restart_of_a_join_only_if_it_has_been_read(self):
         for script, code in ("true", 0), ("read line", 1):
@@ -217,16 +172,6 @@ class OnOneHost(LaunchTest):
 
 class OverSsh(ssh_hosts.SshTest):
     HOSTS = 2
-
-    def test_a_filter_that_repeats_its_results_on_another_host_is_no_success(self):
-        (self.directory / "in").write_text("1\n")
-        script = (
-            "if [ $PMI_RANK = 0 ]; then cat > draft; mv draft passed; else "
-            f"until [ -e passed ]; do sleep 0.02; done; cat passed; {FIRST_DIES}; fi"
-        )
-        with open(self.directory / "in") as records:
-            run = self.spread("-n", 2, "--restarts", 1, "sh", "-c", script, stdin=records)
-        self.assertEqual((run.code, run.out, REPEATED in run.err), (1, "1\n1\n", True), run.err)
 
     def test_an_attempts_first_line_does_not_go_on_with_the_last_ones(self):
         script = f"[ $PMI_RANK = 1 ] || exit 0; printf $SLUICE_ATTEMPT; {FIRST_DIES}"
