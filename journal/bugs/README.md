@@ -12,7 +12,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [In a Fortran binary that was built with MPICH, buffers that gfortran passes wrongly, such as transpose(points%x), move wrong data with no error](fortran-mpichs-binary-escapes-the-checks.md) | K4 | open |
 | [MPI_Aint_add keeps 32 bits in a binary that was built with MPICH's mpif.h](fortran-aint-add-truncates-in-mpich-binaries.md) | K5 | open |
 | [After a restart, results on the standard output can come twice, with exit code 0](restart-repeats-output-that-differs.md) |  | open |
-| [Machines of different `--join` jobs can form one, if the jobs have the same command and the same name or Slurm step](series-under-one-name-mixes.md) | K12 | open |
+| [Machines of different `--join` jobs can form one, if the jobs have the same command and the same name](series-under-one-name-mixes.md) | K12 | open |
 | [Under `mpiexec` or `--no-mpi`, a very short program of another MPI behind `env -i` can run as separate jobs and exit with 0](short-foreign-program-runs-alone.md) | K10, K11 | open |
 | [Under other launchers, or on the system's MPICH, a dead filter kills its program](dead-filter-kills-program-elsewhere.md) | K26 | open |
 | [A program can replace a descriptor of ours between our check and our use](descriptor-replaced-between-check-and-use.md) | K20 | open |
@@ -92,6 +92,8 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A test of silent processes under MPICH's `mpiexec` failed once, and nobody knows why](hydra-silence-failed-once.md) | K120 | open |
 | [A rank that computes for long between its calls stays on a busy core](computing-rank-stays-on-a-busy-core.md) |  | open |
 | [A kept SIGUSR1 is dropped if no agent ends its attempt in order](kept-request-dies-with-its-agents.md) |  | open |
+| [`srun` exited with 0 after the last rank had crashed behind a wrapper](wrapped-crash-exits-0-under-srun.md) | K8 | fixed |
+| [A series of jobs within one Slurm step could mix](series-in-one-step-mixes.md) | K12 | fixed |
 | [No restart follows a shutdown that a rank answers first with MPI_Abort](abort-in-a-shutdown-is-not-restarted.md) |  | fixed |
 | [No restart followed a shutdown that the program answered with MPI_Abort on another host, or under `--join`](abort-in-a-shutdown-still-not-restarted.md) |  | fixed |
 | [Output is lost once the front has gone, or has been away for 10 minutes](absent-front-loses-output.md) | K24 | fixed |

@@ -73,3 +73,5 @@ An abort through PMI by the rank was turned down, since it kills the other machi
 The first three tests of `tests/launch/under_slurm/test_slurm_hidden_losses.py` show it.
 
 **Open** under `srun`, for the reasons above: all ranks are killed and their wrappers exit before an agent has had a turn, or all ranks leave by a bare system call. The attempt that failed is the tracer from the start. The next two tests of that file are expected to fail.
+
+**The first of those [is mended](wrapped-crash-exits-0-under-srun.md).** Open are the bare system call in ranks without a wrapper, and the death of all agents along with all ranks.

@@ -48,20 +48,41 @@ bool ExitGuard::Task::has_ended() const {
   return launch::has_ended(pid) || (process && os::wait_for_input(process.get(), Time{}));
 }
 
-ExitGuard::ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span<const pid_t> ranks)
+// A wrapper that traces us, as `strace -f` does, would hold us in turn.
+bool ExitGuard::Task::can_be_held() const {
+  return pid != rank && !has_ended() && !os::is_traced_by(pid, getpid());
+}
+
+ExitGuard::ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span<const pid_t> ranks,
+                     const os::FileDescriptor& tether)
     : launcher_(launcher), options_(options) {
   for (const pid_t rank : ranks) {
     const pid_t task = os::task_of(rank, launcher_.process());
     if (task != 0) tasks_.push_back({rank, task, os::open_process(task)});
   }
+  if (!pmi::is_srun(launcher_)) return;
+  for (Task& task : tasks_) {
+    if (task.can_be_held()) task.stop.emplace(tether, task.pid);
+  }
 }
 
-void ExitGuard::on_success() { finalize(); }
+void ExitGuard::on_success() {
+  call_off_stops();
+  finalize();
+}
 
 void ExitGuard::on_failure(int exit_code) {
   exit_code_ = shell_exit_code(exit_code);
   grace_ends_at_ = os::now() + options_.grace;
   if (!held_ && pmi::is_srun(launcher_)) hold_a_wrapper();
+  call_off_stops();
+}
+
+void ExitGuard::call_off_stops() {
+  for (Task& task : tasks_) {
+    if (task.stop && task.stop->call_off() && !task.has_ended()) kill(task.pid, SIGCONT);
+    task.stop.reset();
+  }
 }
 
 // Other launchers listen for as long as we hold the ranks' output. Slurm does only while one of
@@ -69,19 +90,19 @@ void ExitGuard::on_failure(int exit_code) {
 // filter, run on.
 void ExitGuard::hold_a_wrapper() {
   held_ = wrapper_to_hold();
-  if (held_ && !trap_successful_exit(held_->pid)) signal_held_wrapper(SIGSTOP);
+  if (!held_ || trap_successful_exit(held_->pid)) return;
+  held_->stop.reset();
+  signal_held_wrapper(SIGSTOP);
 }
 
 void ExitGuard::signal_held_wrapper(int signal) const {
   if (held_ && !held_->has_ended()) kill(held_->pid, signal);
 }
 
-const ExitGuard::Task* ExitGuard::wrapper_to_hold() const {
-  const Task* wrapper = nullptr;
-  for (const Task& task : tasks_) {
-    if (task.pid == task.rank || task.has_ended()) continue;
-    // One that traces us, as `strace -f` does, would hold us in turn.
-    if (os::is_traced_by(task.pid, getpid())) continue;
+ExitGuard::Task* ExitGuard::wrapper_to_hold() {
+  Task* wrapper = nullptr;
+  for (Task& task : tasks_) {
+    if (!task.can_be_held()) continue;
     wrapper = &task;
     if (!has_ended(task.rank)) break;  // this one cannot be about to exit
   }

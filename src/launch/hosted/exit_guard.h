@@ -1,9 +1,11 @@
 // Keeps another launcher from exiting with 0 after a failed job.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "launch/hosted/wrapper_stop.h"
 #include "launch/run_options.h"
 #include "os/file_descriptor.h"
 #include "pmi/client.h"
@@ -18,7 +20,8 @@ namespace sluice::launch {
 class ExitGuard {
  public:
   // The ranks must be waiting for their agent.
-  ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span<const pid_t> ranks);
+  ExitGuard(pmi::Client& launcher, const RunOptions& options, std::span<const pid_t> ranks,
+            const os::FileDescriptor& tether);
 
   pid_t launchers_process() const { return launcher_.process(); }
 
@@ -32,13 +35,16 @@ class ExitGuard {
     pid_t rank;
     pid_t pid;
     os::FileDescriptor process;
+    std::optional<WrapperStop> stop{};
 
     // It is not our child, so its id may have been another process's for hours.
     bool has_ended() const;
+    bool can_be_held() const;
   };
 
   void hold_a_wrapper();
-  const Task* wrapper_to_hold() const;
+  void call_off_stops();
+  Task* wrapper_to_hold();
   void signal_held_wrapper(int signal) const;
   void let_filters_finish() const;
   bool has_a_task_failed() const;
@@ -49,7 +55,7 @@ class ExitGuard {
   pmi::Client& launcher_;
   const RunOptions& options_;
   std::vector<Task> tasks_;
-  const Task* held_ = nullptr;
+  Task* held_ = nullptr;
   int exit_code_ = 0;
   Time grace_ends_at_{};
 };

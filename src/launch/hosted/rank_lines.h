@@ -25,6 +25,7 @@ class RankLines {
   RankLines(const JobShape& shape, NodeId self);
 
   const std::string& socket_name() const { return name_; }
+  const os::FileDescriptor& tether() const { return tether_.reader; }
 
   // Waits for all the machine's ranks, and then stops listening. Throws LaunchError.
   void gather(Duration timeout);

@@ -1,15 +1,37 @@
 #include "rank/hosted/agent_line.h"
 
 #include <poll.h>
+#include <pthread.h>
 #include <sys/socket.h>
 #include <sysexits.h>
 
+#include <atomic>
 #include <csignal>
 #include <thread>
 
 #include "pmi/meeting.h"
 
 namespace sluice {
+namespace {
+
+std::atomic<int> tether_number = -1;
+
+// A child that kept it would hide the rank's death until the rank's wrapper had exited.
+void close_tether_in_child() {
+  if (const int tether = tether_number.exchange(-1); os::is_marked_as_ours(tether)) close(tether);
+}
+
+}  // namespace
+
+AgentLine::AgentLine(os::FileDescriptor socket, os::FileDescriptor tether, pid_t agent,
+                     std::unique_ptr<GuardCommand> guard)
+    : socket_(std::move(socket)),
+      tether_(std::move(tether)),
+      agent_(agent),
+      guard_(std::move(guard)) {
+  tether_number.store(tether_.number());
+  pthread_atfork(nullptr, nullptr, close_tether_in_child);
+}
 
 std::optional<char> AgentLine::last_word() const {
   char word = 0;

@@ -15,11 +15,7 @@ class AgentLine {
   enum class State : std::uint8_t { kOpen, kFinished, kBroken };
 
   AgentLine(os::FileDescriptor socket, os::FileDescriptor tether, pid_t agent,
-            std::unique_ptr<GuardCommand> guard)
-      : socket_(std::move(socket)),
-        tether_(std::move(tether)),
-        agent_(agent),
-        guard_(std::move(guard)) {}
+            std::unique_ptr<GuardCommand> guard);
 
   int descriptor() const { return socket_.get(); }
   // It only has to stay open for as long as the line does; see launch/hosted/rank_lines.h.

@@ -11,6 +11,8 @@ from job_test import BUILD, free_port
 from open_bug import open_bug
 
 IN_A_CONTAINER = ("unshare", "--user", "--map-root-user")
+STEP = ("SLURM_JOB_ID=5", "SLURM_STEP_NUM_TASKS=2")
+AS_ITS_TASK = ("sh", "-c", 'SLURM_TASK_PID=$$ exec "$@"', "sh")
 
 
 class Series(LaunchTest):
@@ -100,9 +102,14 @@ class Series(LaunchTest):
             self.assert_refused(self.with_variables(node, f"SHOT={shot}"), "--job-name")
         self.assert_sums([self.with_variables(0, nodes=1)], 2)
 
-    def test_a_step_of_slurm_serves_as_the_name(self):
-        self.assert_sums([self.with_variables(node, "SLURM_JOB_ID=5", "SLURM_STEP_ID=7") for node in range(2)], 2)
-        for run in [self.with_variables(node, "SLURM_JOB_ID=5", f"SLURM_STEP_ID={node}") for node in range(2)]:
+    def test_a_step_of_slurm_serves_as_the_name_of_its_tasks(self):
+        self.assert_sums([self.with_variables(node, *STEP, "SLURM_STEP_ID=7", *AS_ITS_TASK) for node in range(2)], 2)
+        for run in [self.with_variables(node, *STEP, f"SLURM_STEP_ID={node}", *AS_ITS_TASK) for node in range(2)]:
+            self.assert_refused(run, "--job-name")
+
+    def test_a_step_whose_tasks_are_scripts_does_not_serve_as_the_name(self):
+        step = (*STEP, "SLURM_STEP_ID=7", f"SLURM_TASK_PID={os.getpid()}")
+        for run in [self.with_variables(node, *step, f"SHOT={node}") for node in range(2)]:
             self.assert_refused(run, "--job-name")
 
     def test_a_schedulers_whole_job_does_not_serve_as_the_name(self):
@@ -187,13 +194,14 @@ class OnANetwork(LaunchTest):
         wait_until(lambda: self.unsent_to_first_guest() is None, "machine 0 to notice")
         self.assert_late_sums([host, self.node(2, on=0), self.node(1, on=2)], 3)
 
-    def miss_a_job_that_fails(self, cut, naming="SLUICE_JOB_NAME=shot{}", host_under=()):
+    def miss_a_job_that_fails(self, cut, naming=("SLUICE_JOB_NAME=shot{}",), host_under=()):
         """Machine 1 is cut off as the join ends, and the others go on to an equal command."""
         def launch(node, shot=1, under=()):
             return self.start_node(
                 node, 3, 7000, "-n", 3, "sh", "-c", f"[ -e next ] || exit 3; exec {subject()} sum",
                 host=network.address(0),
-                under=(*self.network.on(node), *under, "env", "-u", "SLUICE_JOB_NAME", naming.format(shot)))
+                under=(*self.network.on(node), *under, "env", "-u", "SLUICE_JOB_NAME",
+                       *(word.format(shot) for word in naming)))
 
         host, guest = launch(0), launch(1)
         wait_until(lambda: self.unsent_to_first_guest() == 0, "machine 1")
@@ -264,7 +272,7 @@ class OnANetwork(LaunchTest):
         self.miss_a_job_that_fails(lambda: self.network.cut([1], 7), host_under=self.rebooted())
 
     def test_a_machine_that_has_missed_its_job_stays_out_of_the_next_in_one_step_of_slurm(self):
-        self.miss_a_job_that_fails(lambda: self.network.cut([1], 7), naming="SLURM_STEP_ID=1")
+        self.miss_a_job_that_fails(lambda: self.network.cut([1], 7), naming=(*STEP, "SLURM_STEP_ID=1", *AS_ITS_TASK))
 
     def test_link_local_addresses_on_interfaces_with_different_names(self):
         for machine in range(3):

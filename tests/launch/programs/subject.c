@@ -363,6 +363,7 @@ int main(int argc, char** argv) {
     MPI_Recv(NULL, 0, MPI_INT, 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   }
   if (strcmp(mode, "abort") == 0 && is_last) MPI_Abort(MPI_COMM_WORLD, atoi(argv[2]));
+  if (strcmp(mode, "crash") == 0 && argc > 2 && fork() == 0) _exit(usleep(1000 * atoi(argv[2])));
   if (strcmp(mode, "crash") == 0 && is_last) raise(SIGKILL);
   if (strcmp(mode, "last-words") == 0 && puts("after") >= 0) raise(SIGKILL);
   if (strcmp(mode, "buffering") == 0 && printf("line\nrest") > 0) raise(SIGKILL);

@@ -32,7 +32,6 @@ class Losses(hosted.Hosted, slurm.SlurmTest):
         self.lose_all_agents("a", "PROGRAM until never; sleep 4; touch saved", signal.SIGKILL)
         self.assertTrue((self.directory / "saved").exists())
 
-    @open_bug("all-ranks-vanish-with-0", "a failed job succeeded")
     def test_a_script_cannot_hide_the_only_ranks_death_from_a_slow_agent(self):
         run = self.wrapped("a", "PROGRAM until never; true")
         (rank, wrapper), agent = run.wait_ready(1)[0], self.agents()[0]
@@ -41,6 +40,20 @@ class Losses(hosted.Hosted, slurm.SlurmTest):
         wait_until(lambda: not processes.status(wrapper), "the wrapper to end")
         wait_until(lambda: not self.processes(), "the job to end")
         self.assertNotEqual(run.code, 0, "a failed job succeeded")
+
+    def test_a_script_cannot_hide_the_crash_of_a_rank_whose_child_lives_on(self):
+        self.assert_fails(self.wrapped("a", "PROGRAM crash 500; true"))
+
+    def test_scripts_cannot_hide_that_all_ranks_are_killed_and_still_run_their_last_commands(self):
+        run = self.wrapped("aab", "PROGRAM until never; : > saved.$SLURM_PROCID")
+        ranks = [rank for rank, _ in run.wait_ready(3).values()]
+        processes.send_signal(list(self.agents().values()), signal.SIGSTOP)
+        processes.send_signal(ranks, signal.SIGKILL)
+        self.assert_fails(run)
+        self.assertEqual(len(list(self.directory.glob("saved.*"))), 3)
+
+    def test_the_wrapper_of_a_sound_job_is_never_stopped(self):
+        self.assert_succeeds(self.wrapped("ab", "trap 'exit 9' CONT; PROGRAM sum; true"))
 
     @open_bug("all-ranks-vanish-with-0", "a failed job succeeded")
     def test_the_only_rank_cannot_hide_its_early_end_by_a_bare_system_call(self):
