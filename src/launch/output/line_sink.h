@@ -15,8 +15,8 @@ int write_all(int fd, std::string_view text);
 // Whether our standard output and error must share a sink.
 bool output_and_error_are_one_file();
 
-// False if our standard output is a device, such as a terminal or /dev/null.
-bool is_output_kept();
+// Whether our standard output is a device, such as a terminal, or is mixed with our errors.
+bool is_output_a_log();
 
 // Lives in shared memory. Two descriptors for one file must share one sink.
 class LineSink {

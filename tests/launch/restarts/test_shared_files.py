@@ -43,5 +43,5 @@ class SharedFiles(LaunchTest):
             "touch done$line; [ $line != 1 ] || kill -9 $$; done",
             stdin=self.opened("3\n3\n4\n", os.O_RDONLY),
         )
-        self.assertEqual(run.code, 1, "a filter of 3 and 4 prints the same, with one result twice")
+        self.assertEqual(run.code, 0, run.err)
         self.assertEqual(run.out, "9\n9\n16\n", "a result is lost")
