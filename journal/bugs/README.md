@@ -108,6 +108,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A nonblocking collective stalls for up to 32 ms while a rank computes](background-collective-stalls-32-ms.md) |  | fixed |
 | [A rank that could not see the file read half an atomic write](blind-reader-gets-a-torn-write.md) |  | fixed |
 | [A broadcast from two roots succeeds with different values](broadcast-from-two-roots-succeeds.md) |  | fixed |
+| [Cancelling a persistent send to `MPI_PROC_NULL` aborts the rank](cancel-of-send-to-null-aborts.md) |  | fixed |
 | [Rank 0's lines were cut in two if it printed through a buffer](buffered-lines-of-rank-0-are-split.md) |  | fixed |
 | [After a call on a null communicator, collectives got the data of the one before](call-on-null-communicator-shifts-the-data.md) | K6 | fixed |
 | [A send that was copied before it left cannot be cancelled](cancel-fails-after-a-burst-without-overflow.md) | K99 | fixed |

@@ -11,8 +11,8 @@ still returns `MPI_SUCCESS`. The job computes with wrong data, and may save it, 
 So a program that passes such a barrier before it renames a checkpoint usually learns of it then, and not at its end. Whether a barrier does this follows from the calls alone, so all ranks agree on it.
 The sums and the rule are those of `MPI_Finalize`. While a nonblocking collective is unfinished, the next barrier checks again.
 
-**Still open.** The call itself succeeds, and so does a save before any such barrier. An independent tester showed that `MPI_Ibarrier` and a barrier on another communicator pass too,
-and so does one across which a nonblocking collective has finished on only some ranks. A separate sum for blocking calls would mend the last; it was not built. The two entries above describe the attempts:
+**Still open.** The call itself succeeds, and so does a save before any such barrier. An independent tester showed that `MPI_Ibarrier` and a barrier on another communicator pass too.
+So do equal stamps, at a barrier across which a nonblocking collective has finished on only some ranks. The two entries above describe the attempts:
 
 - A root that waits to hear of other roots hung a program that `bed7af62` runs rightly, so we undid that. Without waiting, its followers cannot tell another root's followers from slow ranks.
 - A stamp of 30 bits did not compile with GCC 12, and no fixed size rules out equal ones.
@@ -20,7 +20,7 @@ and so does one across which a nonblocking collective has finished on only some 
 Two ideas were not built. Sending the lengths themselves ahead of the data would cure equal stamps, but not two roots. For those, a root could ask rank 0's library, and not its program, for the sole right to a call's number.
 That would hang no program. But it needs a new service in the protocol, with bounded state for calls and communicators that rank 0 has not yet reached, and every other root would wait for a round trip, or for as long as rank 0 is paused.
 
-**Cost.** Such a barrier carries 24 bytes, as does every barrier of a communicator that has had a persistent broadcast or scatter.
+**Cost.** Such a barrier carries 48 bytes, as does every barrier of a communicator that has had a persistent broadcast or scatter.
 
 **Test.** `test_the_barrier_after_two_roots_fails_on_all_ranks`. Expected to fail: the four whose names end in `return_success`, in `tests/mpi/test_mistaken_calls.py`, and
 `mpi.hard_cases.OutOfStep.blocks_of_other_lengths_with_the_same_stamp_fail_the_call_itself`.

@@ -66,6 +66,42 @@ static void test_very_many(void) {
   for (int i = 0; i < kMany; i += 2) check_from_nobody(&statuses[i]);
 }
 
+/* So many that some are ordinary requests, as all persistent ones are. */
+static void test_no_kind_of_send_is_cancelled(void) {
+  enum { kMany = 400 };
+  MPI_Request requests[kMany];
+  MPI_Status statuses[kMany];
+  int (*const sends[])(const void*, int, MPI_Datatype, int, int, MPI_Comm, MPI_Request*) = {
+      MPI_Isend,     MPI_Issend,     MPI_Irsend,     MPI_Ibsend,
+      MPI_Send_init, MPI_Ssend_init, MPI_Rsend_init, MPI_Bsend_init};
+  for (int kind = 0; kind < 8; ++kind) {
+    const int is_persistent = kind >= 4;
+    for (int i = 0; i < kMany; ++i)
+      sends[kind](&word, 1, MPI_INT, MPI_PROC_NULL, 3, WORLD, &requests[i]);
+    for (int run = 0; run <= is_persistent; ++run) {
+      if (is_persistent) MPI_Startall(kMany, requests);
+      for (int i = 0; i < kMany; ++i) MPI_Cancel(&requests[i]);
+      MPI_Waitall(kMany, requests, statuses);
+      for (int i = 0, cancelled = 1; i < kMany; ++i) {
+        MPI_Test_cancelled(&statuses[i], &cancelled);
+        CHECK(!cancelled);
+      }
+    }
+    for (int i = 0; is_persistent && i < kMany; ++i) MPI_Request_free(&requests[i]);
+  }
+}
+
+static void test_a_persistent_receive_is_not_cancelled(void) {
+  MPI_Request request;
+  MPI_Status status;
+  MPI_Recv_init(&word, 1, MPI_INT, MPI_PROC_NULL, 3, WORLD, &request);
+  MPI_Start(&request);
+  MPI_Cancel(&request);
+  MPI_Wait(&request, &status);
+  check_from_nobody(&status);
+  MPI_Request_free(&request);
+}
+
 /* The world's handler would end the job. */
 static void test_errors_go_to_their_communicator(void) {
   MPI_Comm lenient;
@@ -87,6 +123,8 @@ int main(void) {
   RUN(test_every_call_completes_them);
   RUN(test_beside_real_requests);
   RUN(test_very_many);
+  if (is_sluice()) RUN(test_no_kind_of_send_is_cancelled);
+  if (is_sluice()) RUN(test_a_persistent_receive_is_not_cancelled);
   if (is_sluice()) RUN(test_errors_go_to_their_communicator);
   return MPI_Finalize();
 }

@@ -79,6 +79,25 @@ class MistakenCalls(JobTest):
                 output = self.output_of("two_roots", f"{call} 1 2 2", 4, nodes)
                 self.assertEqual(output, "no error\n" * 4, (call, nodes))
 
+    def check_roots_are_not_hidden(self, arguments):
+        for nodes in 1, 2:
+            job = self.result_of("hidden_roots", arguments, 4, nodes)
+            self.assertRegex(job.stdout, "the ranks disagreed about the root|sluice: deadlock",
+                             (arguments, nodes))
+            self.assertNotEqual(job.returncode, 0)
+
+    def test_a_stray_call_hides_no_mistake_about_the_root(self):
+        for call in "bcast", "ibcast", "bcast_init", "scatter", "scatterv":
+            self.check_roots_are_not_hidden(f"{call} two stray_call")
+        for call in "gather", "gatherv", "reduce":
+            self.check_roots_are_not_hidden(f"{call} none stray_call")
+
+    def test_an_error_of_another_call_neither_hides_two_roots_nor_passes_for_them(self):
+        for second in "refusal_of_all", "refusal_of_one", "truncation", "empty_root":
+            self.check_roots_are_not_hidden(f"bcast two {second}")
+            job = self.result_of("hidden_roots", f"bcast one {second}", 4, 2)
+            self.assertEqual(job.returncode, 0, (second, job.stdout))
+
     def test_the_line_for_two_roots_names_the_cause(self):
         self.assertIn("job-fatal error: the ranks disagreed about the root",
                       self.output_of("two_roots", "bcast 1 0 2", 4))

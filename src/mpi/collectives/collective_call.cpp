@@ -47,9 +47,12 @@ void report(collective::Mismatch mismatch) {
   }
 }
 
-void book(Communicator& communicator, const CallBalance& entry) {
-  call_ledger.merge(entry);
-  communicator.collectives.ledger.merge(entry);
+// For a call that can no longer be refused. Returns what is to be booked if it succeeds.
+CallBalance book_beginning(Communicator& communicator, std::uint32_t number,
+                           const Collective& what) {
+  const CommonArguments arguments = what.common_arguments(communicator);
+  book_root(communicator, arguments);
+  return ledger_entry(communicator, number, arguments);
 }
 
 // A collective that has begun and then finds no memory, not even in the pool's reserve, can be
@@ -101,7 +104,7 @@ class PendingCollective final : public RequestTask {
     if (!operation_) {
       operation_.emplace(team_, endpoint_, collective_pool(), this);
       turn_.number = operation_->number();
-      entry_ = ledger_entry(*communicator_, turn_.number, what_->common_arguments(*communicator_));
+      entry_ = book_beginning(*communicator_, turn_.number, *what_);
       // It goes on only in calls, and would hold up the meetings behind it.
       if (calls_the_program()) operation_->decline_to_meet();
       communicator_->collectives.history.on_accepted();
@@ -184,7 +187,7 @@ class PersistentCollective final : public RequestTask {
     is_queued_ = communicator_->is_inter() || (team.series_reserved() >= ScratchQueue::kExempt &&
                                                what_->needs_much_scratch(team.size()));
     next_ = team.reserve_series();
-    entry_ = ledger_entry(*communicator_, next_.tag, what_->common_arguments(*communicator_));
+    entry_ = book_beginning(*communicator_, next_.tag, *what_);
   }
 
   void prepare_next_run(Call& call) override {
@@ -282,9 +285,9 @@ void run_to_end(const char* name, Communicator& communicator, Collective& what) 
     throw;
   }
   history.on_accepted();
+  const CallBalance success = book_beginning(communicator, operation.number(), what);
   report(operation.mismatch());
-  book(communicator,
-       ledger_entry(communicator, operation.number(), what.common_arguments(communicator)));
+  book(communicator, success);
 }
 
 MPI_Request run_as_request(const char* name, Communicator& communicator,

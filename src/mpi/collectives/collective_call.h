@@ -76,6 +76,7 @@ void record_call(const char* name, Communicator& communicator, CallKind kind, co
           is_first_attempt && kind != CallKind::kConstructor && history.has_open_call();
       if (lacks_memory && may_start_again && give_up_spare_memory()) continue;
       if (lacks_memory) history.on_no_memory(name, kind);
+      if (history.has_open_call()) book_refusal(name, communicator);
       keep_spare_memory();
       throw;
     }

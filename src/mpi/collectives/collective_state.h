@@ -25,6 +25,7 @@ struct CollectiveState {
   CallHistory history;
   CallBalance ledger;  // this communicator's part of call_ledger
   // Like the history, these follow from the calls alone, so all ranks have the same.
+  std::uint64_t rooted_calls = 0;
   bool has_unchecked_roots = false;
   bool has_persistent_roots = false;
 };

@@ -1,4 +1,6 @@
 // Barrier, and the collectives that move data to or from a root.
+#include <bit>
+
 #include "mpi/collectives/buffer_arguments.h"
 #include "mpi/collectives/collective_call.h"
 #include "mpi/collectives/joint_call.h"
@@ -20,18 +22,22 @@ void pass_barrier(const char* name, Communicator& communicator) {
     Barrier barrier(communicator);
     return run_to_end(name, communicator, barrier);
   }
-  std::array<std::uint64_t, 3> sums{};
+  struct Sums {
+    CallBalance ledger;
+    std::uint64_t unfinished;
+  };
+  std::array<std::uint64_t, sizeof(Sums) / sizeof(std::uint64_t)> words{};
   {
     const Call call(name);
-    sums = {state.ledger.calls, state.ledger.arguments, state.unfinished.size()};
+    words = std::bit_cast<decltype(words)>(Sums{state.ledger, state.unfinished.size()});
   }
-  JointCall(name, communicator, "communicator").add_up(sums);
-  const auto [calls, arguments, unfinished] = sums;
-  state.has_unchecked_roots = calls != 0 || unfinished != 0;
-  if (CallBalance{calls, arguments}.shows_disagreement()) {
+  JointCall(name, communicator, "communicator").add_up(words);
+  const auto [ledger, unfinished] = std::bit_cast<Sums>(words);
+  state.has_unchecked_roots = ledger.calls != 0 || unfinished != 0;
+  if (ledger.shows_disagreement()) {
     fail(MPI_ERR_OTHER,
          "the ranks disagreed about the root, the lengths or the function of an earlier "
-         "collective, so some have wrong data");
+         "collective, so some may have wrong data");
   }
 }
 

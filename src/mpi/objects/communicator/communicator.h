@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "mpi/collectives/call_ledger.h"
 #include "mpi/collectives/collective_state.h"
 #include "mpi/objects/attributes.h"
 #include "mpi/objects/communicator/group.h"
@@ -36,6 +37,7 @@ class Communicator : public Object<Communicator, MPI_COMM_NULL> {
   static Communicator& of_collective(const char* function, MPI_Comm handle) {
     if (Communicator* found = find(handle)) return *found;
     CallHistory::on_stray_call(function);
+    book_refusal(function, from(MPI_COMM_WORLD));
     return from(handle);
   }
 

@@ -86,6 +86,7 @@ inline RequestPool& pool() {
 // The answer from this rank itself takes a few trips through its inbox. Programs expect it to be
 // there at once, as it is in libraries that have a shortcut for messages to oneself.
 void cancel_send(Call& call, SendRequest& send) {
+  if (send.destination == MPI_PROC_NULL) return;
   Endpoint& endpoint = call.endpoint();
   endpoint.cancel(send);
   const RankId self = runtime().rank();
