@@ -701,3 +701,9 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | NR93 | `a_rerun_does_not_wait_behind_the_srun_of_a_killed_front` waits 45 s again (NR91) | **Restored.** The rerun [takes 39 s](bugs/slurm-rerun-waits-behind-orphaned-srun.md), nearly all of it timers. |
 | NR94 | The nine tests of NR92 stay beside few others. What a crowd did to them by chance is now [forced](steady-tests.md#a-cut-beside-a-starved-agent): three unit tests in virtual time, and an expected failure on real processes | Not reviewed yet. |
 | SS1 | Two tests of `test_series.py` that let a step name a job now also play its task, and a new one has a script's step refused. The test of the only rank's death beside a slow agent has lost its `open_bug` mark | Not reviewed yet. The assertions are the same; [the rule has changed](bugs/series-in-one-step-mixes.md). |
+
+## Changes made since 1a9e84fc
+
+| | Change | Verdict |
+|---|---|---|
+| OL1 | Seven tests that demanded exit code 1 after repeated output, and the expected failure of a filter that stamps its results, are replaced by `test_output_is_log.py`. The resumed program of `test_shared_files.py` now exits with 0. The launcher's harness declares every output a log | Not yet reviewed. The author: a file or pipe of results is now refused before any rank runs, which is stricter. With `2>&1` a repeat now exits with 0, which is looser, and [is the new rule](bugs/restart-repeats-output-that-differs.md). |

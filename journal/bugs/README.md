@@ -11,7 +11,6 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 |---|---|---|
 | [In a Fortran binary that was built with MPICH, buffers that gfortran passes wrongly, such as transpose(points%x), move wrong data with no error](fortran-mpichs-binary-escapes-the-checks.md) | K4 | open |
 | [MPI_Aint_add keeps 32 bits in a binary that was built with MPICH's mpif.h](fortran-aint-add-truncates-in-mpich-binaries.md) | K5 | open |
-| [After a restart, results on the standard output can come twice, with exit code 0](restart-repeats-output-that-differs.md) |  | open |
 | [Machines of different `--join` jobs can form one, if the jobs have the same command and the same name](series-under-one-name-mixes.md) | K12 | open |
 | [Under `mpiexec` or `--no-mpi`, a very short program of another MPI behind `env -i` can run as separate jobs and exit with 0](short-foreign-program-runs-alone.md) | K10, K11 | open |
 | [Under other launchers, or on the system's MPICH, a dead filter kills its program](dead-filter-kills-program-elsewhere.md) | K26 | open |
@@ -40,7 +39,6 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [mpifort refused calls that would have worked](fortran-harmless-calls-refused.md) | K97 | open |
 | [Under mpif.h, a name of SELECT RANK is refused even if it is contiguous when it runs](contiguous-select-rank-is-refused.md) |  | open |
 | [MPICH 5's `mpiexec` dies of SIGPIPE at the end of a short job](mpich-5s-mpiexec-dies-of-sigpipe.md) | K45 | open |
-| [A restarted job that is right exits with 1 if it prints all its earlier lines again](resumed-job-taken-for-a-repeat.md) |  | open |
 | [On an overlay, a file that was deleted and restored was still refused as torn](restored-file-inherits-a-torn-note.md) |  | open |
 | [mpifort refuses points%x for a procedure that leaves a request on it only under a condition](fortran-untaken-request-is-refused.md) |  | open |
 | [A look at a log that is open for reading and writing prevents a restart](look-at-an-inherited-log-forbids-the-restart.md) |  | open |
@@ -101,6 +99,8 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [`mpi_minimum_memory_alignment` was ignored](alignment-hint-ignored.md) |  | fixed |
 | [mpifort refuses an allocated pointer if any dummy pointer is aimed at a component](allocated-pointer-is-refused-beside-a-view.md) |  | fixed |
 | [A legal alltoall between interleaved fields copies its whole input](alltoall-of-interleaved-fields-copies-its-input.md) |  | fixed |
+| [After a restart, results on the standard output could come twice, with exit code 0](restart-repeats-output-that-differs.md) |  | fixed |
+| [A restarted job that is right exited with 1 if it printed all its earlier lines again](resumed-job-taken-for-a-repeat.md) |  | fixed |
 | [One line of another rank lets a restarted filter succeed with results twice](another-ranks-line-hides-a-repeat.md) |  | fixed |
 | [With gfortran 12, an associate name for a pointer that got its gaps through a dummy argument sent other elements](associate-name-of-a-passed-pointer.md) |  | fixed |
 | [With gfortran 12, an associate name for a pointer to a component sent other elements](associate-name-of-a-pointer.md) | K3 | fixed |

@@ -12,3 +12,5 @@ Before that fix it had 2,000. Without rank 1's line the job exits with 1.
 **Cost.** [A sound job exits with 1](resumed-job-taken-for-a-repeat.md) also if only its other ranks print something that differs.
 
 **Test.** `tests/launch/restarts/test_repeat_beside_a_worker.py`.
+
+**Since then.** The comparison of attempts and its tests are gone: [the output must be a log](restart-repeats-output-that-differs.md).

@@ -11,3 +11,5 @@
 **Test.** `test_a_repeat_among_our_own_lines_is_no_success` in `tests/launch/restarts/test_repeated_input.py`.
 
 **Cost.** The false alarm is back for such logs.
+
+**Since then.** The comparison of attempts and its tests are gone: [the output must be a log](restart-repeats-output-that-differs.md). `2>&1` makes it one, so this command again gives `awk` the lines of both attempts, now as the manual says. That is the price of a rule which passes every batch job's output.

@@ -14,3 +14,5 @@ Two other rules were turned down. Making no restart once a job has read input an
 **Test.** `test_a_new_result_that_equals_the_first_is_printed` in `tests/launch/restarts/test_shared_files.py`.
 
 **Cost.** [Such a job exits with 1](resumed-job-taken-for-a-repeat.md) although its output is right. A restarted filter exits with 1 too, where it had its repeat dropped.
+
+**Since then.** The comparison of attempts and its tests are gone: [the output must be a log](restart-repeats-output-that-differs.md).

@@ -16,3 +16,5 @@ run](restart-repeats-output-that-differs.md) is still repeated.
 in `tests/launch/restarts/test_repeated_input.py`.
 
 **Cost.** A filter gains from restarts only if it opens its output itself.
+
+**Since then.** The comparison of attempts and its tests are gone: [the output must be a log](restart-repeats-output-that-differs.md).

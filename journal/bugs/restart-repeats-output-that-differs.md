@@ -1,16 +1,18 @@
-# After a restart, results on the standard output can come twice, with exit code 0
+# After a restart, results on the standard output could come twice, with exit code 0
 
-**Found by.** The author of [the fix for exact repeats](restart-repeats-a-filters-output.md), from which it is left over.
+**Found by.** The author of [the fix for exact repeats](restart-repeats-a-filters-output.md), from which it was left over.
 
-**How it showed.** A filter that stamps each result with its process id printed two results for one record. So it is if any other line of the job does not come again, if rank 0 reads no standard input, or if a spare of a `--join` takes over and the machines'
-outputs are put together. Lines that are all alike, or come in another order, [now fail the job](restart-drops-a-resumed-result.md).
+**How it showed.** A filter that stamps each result with its process id printed two results for one record. So it was if any other line of the job did not come again, if rank 0 read no standard input, or if a spare of a `--join` took over and the machines'
+outputs were put together.
 
-**Cause.** Only an exact repeat can be told from the log of a program that has resumed.
+**Cause.** Sluice guessed from the bytes whether a program had resumed or begun anew, and both print the same: "71 a" and then "72 a" are one record with two process ids, or steps 71 and 72.
+Three guesses were built: dropping a repeat, failing the job after one, and comparing the first 64 MiB. Each had a wrong answer or [a false alarm](resumed-job-taken-for-a-repeat.md).
 
-**Still open.** Making no restart after input and output closed it for filters, and was undone since it refuses every job with a deck and a log. The
-two print the same bytes, so no rule serves both: "71 a" and then "72 a" are one record with two process ids, or steps 71 and 72 of a program that resumed.
+**Fix.** The comparison is deleted, and one rule takes its place: with `--restarts` the standard output must be a log. That is a terminal or another device, the same file or pipe as the standard error, or what `--output-is-log` declares so.
+Anything else is refused before a rank runs, so the user learns it in the first second and not after a loss in the twentieth hour. A batch job's default output passes, since Slurm joins the two streams.
 
-One case had been lost when repeats ceased to be dropped, and its test with it: 9 million lines that came twice gave exit code 0 if a single later line differed. Bringing the test back showed that.
-Now the same first 64 MiB from a rank, or with a front from a machine, count as a repeat whatever follows.
+**Cost.** `sluice run --restarts 1 ./app > log` needs one more word. Whoever [picks results out of a log](filter-behind-2-to-1-counts-twice.md) gets those of every attempt, with Sluice's line about the restart between them.
 
-**Test.** `test_a_repeat_of_more_than_64_mib_is_told_from_a_program_that_resumes` passes. `test_the_results_of_a_filter_that_stamps_them_come_once` in `tests/launch/restarts/test_repeated_input.py` is expected to fail.
+**The same mistake elsewhere.** An inherited file that is only written, as in `3> results`, also holds all attempts. There the program has the file itself, and can truncate it or seek in it.
+
+**Test.** `tests/launch/restarts/test_output_is_log.py`.

@@ -1,4 +1,4 @@
-# A restarted job that is right exits with 1 if it prints all its earlier lines again
+# A restarted job that is right exited with 1 if it printed all its earlier lines again
 
 **Found by.** The author of the fix of [restart-drops-a-resumed-result](restart-drops-a-resumed-result.md), whose cost it is.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A filter that has begun anew prints the same, with a result in the banner's place.
 
-**Still open.** No fix is possible without the program's help, such as printing `SLUICE_ATTEMPT`. These three programs read their input, print `9`, are lost, and then print `9` and `16`:
+**What was tried.** No comparison is right without the program's help, such as printing `SLUICE_ATTEMPT`. These three programs read their input, print `9`, are lost, and then print `9` and `16`:
 
 | The program | Output kept, exit code 0 | Repeat dropped, 0 | Exit code 1 |
 |---|---|---|---|
@@ -19,4 +19,6 @@ A limit on a banner's length would pass a filter that is lost early. Whether a p
 
 A last attempt let the job succeed if its output and errors went to one file, where Sluice's own lines tell of the restart. That [gave a wrong sum](filter-behind-2-to-1-counts-twice.md), and was undone.
 
-**Test.** `test_a_banner_that_comes_again_does_not_fail_the_job` in `tests/launch/restarts/test_repeated_input.py` is expected to fail.
+**Fix.** Attempts are no longer compared: [the output must be a log](restart-repeats-output-that-differs.md).
+
+**Test.** `test_a_banner_that_comes_again_does_not_fail_the_job` in `tests/launch/restarts/test_repeated_input.py`.

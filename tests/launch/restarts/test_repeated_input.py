@@ -8,7 +8,6 @@ import processes
 import ssh_hosts
 from harness import SECRET, LaunchTest, subject, wait_until
 from job_test import SLUICE, free_port
-from open_bug import open_bug
 
 FIRST_DIES = "[ $SLUICE_ATTEMPT = 1 ] || kill -9 $$"
 
@@ -68,12 +67,6 @@ class OnOneHost(LaunchTest):
             for run in self.in_each_form(f"read deck; {script}", "< in"):
                 self.assertEqual((run.code, run.out), (0, log), run.err)
 
-    @open_bug("restart-repeats-output-that-differs", "has two results")
-    def test_the_results_of_a_filter_that_stamps_them_come_once(self):
-        run = next(self.in_each_form("read record; echo $$ $record", "< in"))
-        self.assertTrue(run.code != 0 or len(run.lines()) == 1, "one record has two results")
-
-    @open_bug("resumed-job-taken-for-a-repeat", "may hold results twice")
     def test_a_banner_that_comes_again_does_not_fail_the_job(self):
         for run in self.in_each_form(f"read deck; echo banner; {FIRST_DIES}; echo 42", "< in"):
             self.assertEqual((run.code, run.out), (0, "banner\nbanner\n42\n"), run.err)
