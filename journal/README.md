@@ -82,6 +82,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [launcher-other-mpi](launcher-other-mpi.md) | noticing a program that uses another MPI library |
 | [fortran-right-or-refused](fortran-right-or-refused.md) | why `mpifort` adds two options, and why a Fortran get waits |
 | [fortran-facts](fortran-facts.md) | how faults that take several Fortran sources or libraries are found |
+| [fortran-kept-arguments](fortran-kept-arguments.md) | why `mpifort` refuses a copy for a procedure that starts a request, even if that waits |
 | [fortran-layer](fortran-layer.md) | why the Fortran bindings are our own, and what gfortran lets them see |
 | [fortran-link-line](fortran-link-line.md) | why a Fortran program that CMake had built ran on MPICH |
 | [mpifort-checks](mpifort-checks.md) | why `mpifort` refuses calls that it used to mend, and what that costs |

@@ -16,7 +16,6 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under other launchers, or on the system's MPICH, a dead filter kills its program](dead-filter-kills-program-elsewhere.md) | K26 | open |
 | [A program can replace a descriptor of ours between our check and our use](descriptor-replaced-between-check-and-use.md) | K20 | open |
 | [On some file systems, half an atomic write can be read after a rename](moved-file-loses-its-torn-note.md) |  | open |
-| [A Fortran request on the compiler's copy of points%x loses its data with no error, if its procedure could have waited for it](fortran-stack-copy-beside-a-wait.md) | K2 | open |
 | [A rerun can start beside old ranks if nobody is left to tell of them](rerun-meets-ranks-that-nobody-tells-of.md) |  | open |
 | [A mismatched collective returns success, and only `MPI_Finalize` fails](mismatched-collective-returns-success.md) | K7 | open |
 | [Under another launcher, ranks that all leave by `_exit(0)` hide a failure](all-ranks-vanish-with-0.md) | K8 | open |
@@ -40,7 +39,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under mpif.h, a name of SELECT RANK is refused even if it is contiguous when it runs](contiguous-select-rank-is-refused.md) |  | open |
 | [MPICH 5's `mpiexec` dies of SIGPIPE at the end of a short job](mpich-5s-mpiexec-dies-of-sigpipe.md) | K45 | open |
 | [On an overlay, a file that was deleted and restored was still refused as torn](restored-file-inherits-a-torn-note.md) |  | open |
-| [mpifort refuses points%x for a procedure that leaves a request on it only under a condition](fortran-untaken-request-is-refused.md) |  | open |
+| [mpifort refuses points%x for a procedure that starts a request on it, even if it completes it or never gets there](fortran-untaken-request-is-refused.md) |  | open |
 | [A look at a log that is open for reading and writing prevents a restart](look-at-an-inherited-log-forbids-the-restart.md) |  | open |
 | [A flood in a queue of one jumbo frame ends a healthy job](jumbo-flood-kills.md) |  | open |
 | [Congestion alone ends a job behind a limit on packets](limit-on-packets-ends-a-healthy-job.md) |  | open |
@@ -90,6 +89,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A test of silent processes under MPICH's `mpiexec` failed once, and nobody knows why](hydra-silence-failed-once.md) | K120 | open |
 | [A rank that computes for long between its calls stays on a busy core](computing-rank-stays-on-a-busy-core.md) |  | open |
 | [A kept SIGUSR1 is dropped if no agent ends its attempt in order](kept-request-dies-with-its-agents.md) |  | open |
+| [A Fortran request on the compiler's copy of points%x loses its data with no error, if its procedure could have waited for it](fortran-stack-copy-beside-a-wait.md) | K2 | fixed |
 | [`srun` exited with 0 after the last rank had crashed behind a wrapper](wrapped-crash-exits-0-under-srun.md) | K8 | fixed |
 | [A series of jobs within one Slurm step could mix](series-in-one-step-mixes.md) | K12 | fixed |
 | [No restart follows a shutdown that a rank answers first with MPI_Abort](abort-in-a-shutdown-is-not-restarted.md) |  | fixed |
@@ -160,7 +160,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A forked child that freed a request ended the job](forked-child-frees-a-request.md) |  | fixed |
 | [A forked child hangs in `MPI_File_close`](forked-child-hangs-closing-a-file.md) |  | fixed |
 | [A request on the copy of points%x is still lost under an ASYNCHRONOUS name, or through an initialised pointer](fortran-asynchronous-name-is-lost.md) |  | fixed |
-| [mpifort refuses points%x for a procedure that waits in a statement's second call, or in a call above the request](fortran-completed-request-is-refused.md) |  | fixed |
+| [mpifort refuses points%x for a procedure that waits in a statement's second call, or in a call above the request](fortran-untaken-request-is-refused.md) |  | open |
 | [Receives into the elements of an assumed-shape argument are lost if the caller passes points%x](fortran-element-of-target-dummy-is-lost.md) |  | fixed |
 | [In Fortran, MPI_Fetch_and_op and MPI_Compare_and_swap lost a result that went to a section](fortran-fetch-loses-result.md) |  | fixed |
 | [Under mpif.h, MPI_Get and MPI_Put of a section used freed memory](fortran-get-fills-freed-copy.md) |  | fixed |
@@ -174,12 +174,12 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [call post(u(2,:)) loses data with no error, unless the lost request is the last one and on the first element](fortran-only-last-request-on-a-copy-is-watched.md) |  | fixed |
 | [With -flto or across shared libraries, a Fortran fault that takes two sources moves wrong data with no error, such as, with gfortran 12, a pointer that another source points to a component of an allocatable array](fortran-pair-hidden-from-the-linker.md) |  | fixed |
 | [With a Fortran module, MPI_Put of a + 1 or of points%y was refused](fortran-put-of-expression-refused.md) |  | fixed |
-| [Legal Fortran is refused if an asynchronous pointer has another target than the argument](fortran-repointed-asynchronous-pointer-is-refused.md) |  | fixed |
+| [Legal Fortran is refused if an asynchronous pointer has another target than the argument](fortran-untaken-request-is-refused.md) |  | open |
 | [A request on the copy of points%x is lost if the procedure uses its argument under another name](fortran-request-under-another-name-is-lost.md) |  | fixed |
 | [Under mpif.h, sending a row of a constant array crashes the rank](fortran-row-of-a-constant-crashes.md) |  | fixed |
 | [In Fortran, a nonblocking send of up to 32 bytes from a GPU's memory crashed](fortran-short-gpu-send-crashes.md) |  | fixed |
 | [A Fortran request loses its data with no error if its buffer is the compiler's copy of points%x, handed on through two procedures, a type-bound one, or one that also waits for other requests](fortran-stack-copy-through-two-procedures.md) | K2 | fixed |
-| [mpifort refuses points%x for a procedure that waits in an internal one, or under an associate name](fortran-wait-in-an-inner-procedure-is-refused.md) |  | fixed |
+| [mpifort refuses points%x for a procedure that waits in an internal one, or under an associate name](fortran-untaken-request-is-refused.md) |  | open |
 | [Deallocating a freed window's memory ends a Fortran job, if C or another thread freed the window](fortran-window-freed-elsewhere-ends-job.md) |  | fixed |
 | [Under mpif.h, a window or an attached buffer on a section lay in freed memory](fortran-window-on-freed-copy.md) |  | fixed |
 | [In Fortran, deallocating a buffer that has only just been attached ends the job](freeing-an-unused-attached-buffer-ends-the-job.md) |  | fixed |

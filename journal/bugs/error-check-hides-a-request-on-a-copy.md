@@ -9,6 +9,6 @@
 **Fix.** A procedure may complete a request only if it waits, lies in another source, or calls such a one. Any statement that uses a dummy request makes it known to later calls.
 A shared request with `check` in another source [stays open](fortran-stack-copy-beside-a-wait.md).
 
-**Test.** `languages.mpifort.Compiling.only_a_procedure_that_can_wait_makes_a_request_on_a_copy_safe`.
+**Test.** `languages.mpifort.Compiling.no_later_call_makes_a_request_on_a_copy_safe`.
 
 **Cost.** None.

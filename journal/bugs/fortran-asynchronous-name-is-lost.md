@@ -10,7 +10,7 @@ That fix also caused the refusal of a legal call, if a local pointer had the arg
 **Fix.** It reads both forms, and a declaration hides the argument until its block ends.
 
 **Test.** In `languages.procedures.Procedures`, one case each of `requests_on_elements_of_a_copy_are_refused`, `a_request_on_a_copy_under_another_name_is_refused` and
-`a_copy_works_if_its_other_name_has_come_to_mean_a_variable`.
+`a_copy_works_if_a_request_is_on_a_namesake`.
 
 **On the way.** The first fix missed a scalar `pointer, asynchronous`. The listing declares that as `* volatile`, and gives it a cast even on the left of an assignment. It has a case of its own in the first test.
 

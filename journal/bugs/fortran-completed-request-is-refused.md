@@ -16,3 +16,5 @@ a constant count of up to 64 KiB from a longer copy, since the library copies th
 `a_copy_is_refused_in_the_second_call_of_a_statement` and `elements_of_a_long_copy_are_sent`.
 
 **Cost.** A procedure with such a call above its request [is no longer refused](fortran-stack-copy-beside-a-wait.md) if it does return with the request pending.
+
+**Undone.** This fix let other calls lose their data. [A plain rule](../fortran-kept-arguments.md) refuses these again, as part of [an open bug](fortran-untaken-request-is-refused.md), and the tests now expect that.

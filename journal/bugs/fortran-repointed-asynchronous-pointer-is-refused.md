@@ -13,3 +13,5 @@ That also refuses `p => spare` followed at once by `p => values`, which used to 
 In the latter, the case that assigns straight after an initial target is only a guard: it passes without the fix too.
 
 **Cost.** None.
+
+**Undone.** This fix let other calls lose their data. [A plain rule](../fortran-kept-arguments.md) refuses these again, as part of [an open bug](fortran-untaken-request-is-refused.md), and the tests now expect that.

@@ -9,9 +9,12 @@ That one was refused until we spared [a legal pointer of the same look](fortran-
 
 **Cause.** A copy of constant size lies on the stack, and nothing is called when it goes. One on the heap is seen only if no other kind of call comes between the request and the `free`.
 
-**Still open.** Pairing callers with procedures was tried, and now follows chains and bindings. It fails here because the same procedure is legal when it is called with 1 for 2, and that number may come from the input.
-[Options and headers](fortran-implicit-interface-loses-section.md) that would move such copies to the heap were tried before, and failed.
+**Fix.** `mpifort` [no longer asks whether a procedure waits](../fortran-kept-arguments.md). The same procedure is legal when it is called with 1 for 2, and that number may come from the input, so both are refused.
+It also follows arguments through every pointer, binding and procedure pointer, and into polymorphic arguments.
 
-**Test.** `languages.unseen_faults.OpenBugs.a_request_on_a_component_in_a_procedure_that_waits_for_another`, which is expected to fail.
+**The same mistake elsewhere.** These lost their data too, and are refused: an element that goes through two scalar arguments, a component of an element for a procedure, `c_loc`, an argument of assumed rank,
+and a procedure with `bind(c)`. For a polymorphic argument gfortran 12 makes no copy of `points%y`, but passes the whole points as if they were integers. That is refused for any procedure.
 
-**Cost.** None.
+**Test.** `languages.across_sources.AcrossSources.a_request_on_a_component_in_a_procedure_that_waits_for_another`, `languages.procedures.Procedures.a_request_on_a_copy_is_refused_through_any_pointer`, and `languages.procedures.ChosenAtRunTime`.
+
+**Cost.** [Legal calls are refused](fortran-untaken-request-is-refused.md), with their cure.

@@ -13,6 +13,6 @@ given `-fno-inline-arg-packing`.
 cannot be for that request: the request is a dummy argument that no later statement has used. [Less plain procedures stay open](fortran-stack-copy-beside-a-wait.md).
 
 **Test.** In `languages.across_sources.AcrossSources`: `a_copy_that_is_handed_on_to_a_request_is_refused`, `a_copy_for_a_bound_procedure_that_leaves_a_request_is_refused` and
-`a_copy_is_refused_unless_a_wait_may_be_for_its_request`. Two more there show that legal chains still work.
+`a_copy_is_refused_whatever_request_its_procedure_awaits`. Two more there show that legal chains still work.
 
 **Cost.** A source that hands an array argument on towards MPI is parsed once more. A legal call is refused if the bound procedure leaves a request, but an override that the caller's source does not know waits.

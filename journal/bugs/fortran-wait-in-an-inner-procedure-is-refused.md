@@ -11,3 +11,5 @@
 **Test.** `languages.across_sources.AcrossSources.a_copy_works_if_its_request_is_awaited_indirectly`.
 
 **Cost.** Such a procedure [is not refused](fortran-stack-copy-beside-a-wait.md) if its wait is in fact for another request.
+
+**Undone.** This fix let other calls lose their data. [A plain rule](../fortran-kept-arguments.md) refuses these again, as part of [an open bug](fortran-untaken-request-is-refused.md), and the tests now expect that.

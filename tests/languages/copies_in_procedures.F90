@@ -6,7 +6,6 @@ contains
   subroutine post(cell, tag)
     integer :: cell(1), tag
     call MPI_Irecv(cell, 1, MPI_INTEGER, 0, tag, MPI_COMM_SELF, requests(tag), error)
-    if (tag < 0) call MPI_Wait(requests(1), MPI_STATUS_IGNORE, error)  ! so mpifort cannot tell
   end subroutine
 
   subroutine post_both_ends(line)

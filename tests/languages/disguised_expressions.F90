@@ -34,7 +34,9 @@ program disguised_expressions
   call MPI_File_close(file, error)
   if (any(got /= transpose(a))) error stop 'other values were written'
 
+#ifdef IN_A_PROCEDURE
   call send_persistently(transpose(a))
+#endif
 
   ! The optimiser also makes a variable for a subscript, but this buffer is no expression.
   call MPI_Irecv(got(:, maxval(shape(c)) - maxval(shape(c)) / n), n, MPI_REAL8, 0, 0, MPI_COMM_SELF, request, error)

@@ -4,8 +4,8 @@ from test_fortran import HERE, MPICHS, OURS, FortranTest
 
 
 class DiscardedMemory(FortranTest):
-    def with_line(self, line):
-        return self.build(OURS, "copies_in_procedures.F90", "-O0", "-fopenmp", f"-DLINE={line}")
+    def with_line(self, line, compiler=OURS):
+        return self.build(compiler, "copies_in_procedures.F90", "-O0", "-fopenmp", f"-DLINE={line}")
 
     def test_requests_on_parts_of_a_column_work(self):
         program = self.with_line("grid(:,2)")
@@ -19,7 +19,10 @@ class DiscardedMemory(FortranTest):
                 self.assert_ends("the buffer was a copy of an array section", program, which)
 
     def test_a_request_on_the_end_of_a_copied_component_is_watched(self):
-        self.assert_ends_for_a_lost_copy("MPI_Irecv", self.with_line("points%x"), "end")
+        self.assert_is_not_compiled(
+            "POST_THE_END is a copy", "copies_in_procedures.F90", "-fopenmp", "-DLINE=points%x"
+        )
+        self.assert_ends_for_a_lost_copy("MPI_Irecv", self.with_line("points%x", MPICHS), "end")
 
     def test_sending_faces_of_a_packed_field_does_not_copy_the_field(self):
         program = self.build(OURS, "resident_memory.f90", HERE / "faces_of_a_packed_field.f90")

@@ -248,9 +248,10 @@ class Sections(FortranTest):
                 self.assert_passes(self.build(OURS, "short_expressions.F90", interface, "-DPREFIX=repeat('a', 32)"))
 
     def test_a_nonblocking_send_of_a_transposed_temporary(self):
-        for compiler, *options in (OURS, "-O0"), (OURS, "-O2", "-DUSE_MPI"), (MPICHS,):
+        for compiler, *options in (OURS, "-O0"), (OURS, "-O2", "-DUSE_MPI"), (MPICHS, "-DIN_A_PROCEDURE"):
             with self.subTest(compiler=compiler, options=options):
                 self.assert_passes(self.build(compiler, "disguised_expressions.F90", *options))
+        self.assert_is_not_compiled("SEND_PERSISTENTLY is a copy", "disguised_expressions.F90", "-DIN_A_PROCEDURE")
 
     def test_a_request_may_not_keep_an_expression_that_looks_like_a_variable(self):
         source = self.scratch / "hidden.f90"

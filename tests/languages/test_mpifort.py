@@ -85,7 +85,7 @@ class Compiling(JobTest):
         )
         for text, *added in (
             [row_without_mpi],
-            [whole_arrays.replace("fill(a)", "fill(n)\ncall random_number(a)")],
+            [whole_arrays.replace("fill(a)", "fill(3)\ncall random_number(a)")],
             [whole_arrays, "-fno-tree-pta"],  # `fill` may start a request on the local array
         ):
             for level in "-O2", "-Ofast":
@@ -117,8 +117,8 @@ class Compiling(JobTest):
         for library, use, is_right in (
             (post.format(""), "", False),
             (in_module.format(""), "use halo", False),
-            (post.format("call MPI_Wait(r, l, k)"), "", True),
-            (post.format("call finish(r)") + finish, "", True),
+            (post.format("call MPI_Wait(r, l, k)"), "", False),
+            (post.format("call finish(r)") + finish, "", False),
             (in_module.format(""), "use other", True),
         ):
             sources = {"post.f90": library, "other.f90": namesake, "main.f90": main.format(use)}
@@ -174,12 +174,12 @@ class Compiling(JobTest):
         built = run(MPIFORT, f"-fc={GFORTRAN}", "aim.f90", "main.f90", cwd=self.scratch)
         self.assertEqual(built.returncode, 0, built.stderr)
 
-    def test_only_a_procedure_that_can_wait_makes_a_request_on_a_copy_safe(self):
-        for request, later, is_right in (
-            ("shared", "call check(k)", False),
-            ("shared", "call finish(shared)", True),
-            ("own", "call elsewhere(k)", False),
-            ("own", "m = own\ncall finish(m)", True),
+    def test_no_later_call_makes_a_request_on_a_copy_safe(self):
+        for request, later in (
+            ("shared", "call check(k)"),
+            ("shared", "call finish(shared)"),
+            ("own", "call elsewhere(k)"),
+            ("own", "m = own\ncall finish(m)"),
         ):
             built = self.compile(
                 f"{POINTS}integer shared\ncall post(points%x, i)\ncontains\n"
@@ -188,8 +188,8 @@ class Compiling(JobTest):
                 "subroutine check(k)\nif (k /= 0) call MPI_Abort(j, 1, k)\nend\n"
                 "subroutine finish(m)\ncall MPI_Wait(m, l, k)\nend\nend\n"
             )
-            self.assertEqual(built.returncode == 0, is_right, later + built.stderr)
-            self.assertEqual("POST is a copy" in built.stderr, not is_right)
+            self.assertNotEqual(built.returncode, 0, later)
+            self.assertIn("POST is a copy", built.stderr)
 
     def test_a_reduction_into_chosen_columns_is_refused(self):
         built = self.compile(

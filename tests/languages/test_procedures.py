@@ -1,8 +1,9 @@
-"""A copy of points%x is refused for a procedure that leaves a request on it, and for no other."""
+"""A copy of points%x is refused for a procedure that may leave a request on it."""
 
 from test_across_sources import DISCARDED, SourcesTest
 
 PROGRAM = """module halo
+use iso_c_binding
 {interface}
 type pair
 integer first, second
@@ -11,7 +12,11 @@ type point
 integer x
 type(pair) inner
 end type
+type view
+integer, pointer :: p(:)
+end type
 integer, target :: spare(2) = 0
+integer, pointer :: shared(:)
 contains
 subroutine finish(requests)
 integer requests(:)
@@ -28,6 +33,22 @@ end
 subroutine receive(value, request)
 integer value, request
 call MPI_Irecv(value, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, i)
+end
+subroutine relay(value, request)
+integer value, request
+call receive(value, request)
+end
+subroutine aim_at(p, array)
+integer, pointer :: p(:)
+integer, target :: array(:)
+p => array
+end
+subroutine receive_at(address, request)
+type(c_ptr) address
+integer request
+integer, pointer :: p(:)
+call c_f_pointer(address, p, [2])
+call MPI_Irecv(p, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, i)
 end
 subroutine aim(p)
 integer, pointer :: p(:)
@@ -48,6 +69,7 @@ end
 use halo
 type(point), target :: points({length}) = point(0, pair(0, 0))
 integer :: requests(2) = MPI_REQUEST_NULL
+integer, allocatable, target :: whole(:)
 call MPI_Init(i)
 {call}
 {rest}
@@ -64,6 +86,7 @@ RECEIVE_ONE = "call MPI_Irecv({}, 1, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(
 EACH = "do k = 1, 2\n{}\nend do\n".format
 INTERNAL = "subroutine {}\n{}\nend subroutine\n".format
 SCALAR = f"block\ninteger, pointer, asynchronous :: {{}}\n{{}}{RECEIVE('q')}end block".format
+AIM = "q => values(1)\n"
 EXCHANGE = RECEIVE("values") + SEND
 
 
@@ -78,6 +101,15 @@ class Procedures(SourcesTest):
             with self.subTest(body):
                 for text in self.programs(body, rest=rest, **changes):
                     self.assert_right_or_refused(DISCARDED, text, ELSEWHERE)
+
+    def assert_refused_until_cured(self, *bodies, rest=""):
+        for body in bodies:
+            with self.subTest(body):
+                for text in self.programs(body, rest=rest):
+                    self.assert_refused(DISCARDED, text)
+                cure = "allocate (whole(2), source=0)\ni = post(whole, requests)"
+                for text in self.programs(body, rest=f"{rest}points%x = whole", call=cure):
+                    self.assert_right(text)
 
     def assert_all_right(self, *bodies, rest="", options=(), **changes):
         for body in bodies:
@@ -96,12 +128,14 @@ class Procedures(SourcesTest):
             + "end block",
             "p => values\n" + EACH(RECEIVE_ONE("p(k)")),
             EACH("call receive(values(k), requests(k))"),
+            EACH("call relay(values(k), requests(k))"),
             rest=SEND_EACH,
         )
 
     def test_requests_on_components_of_a_copy_are_refused(self):
         self.assert_not_lost(
             EACH(RECEIVE_ONE("values(k)%second")),
+            EACH("call receive(values(k)%second, requests(k))"),
             rest=SEND_EACH,
             type="type(pair)",
             call="i = post(points%inner, requests)",
@@ -144,8 +178,8 @@ class Procedures(SourcesTest):
             EACH("if (k == 2) exit\n" + SCALAR("q => spare(1)", "q => values(1)\n")),
         )
 
-    def test_a_copy_works_if_a_scalar_pointer_may_have_another_target(self):
-        self.assert_all_right(
+    def test_a_copy_is_refused_if_a_scalar_pointer_may_have_another_target(self):
+        self.assert_refused_until_cured(
             SCALAR("q", "q => values(1)\ncall aim_at_first(q)\n"),
             SCALAR("q => spare(1)", "if (post /= 0) q => values(1)\n"),
             SCALAR("q => spare(1)", "if (post == 0) goto 9\nq => values(1)\n9 continue\n"),
@@ -160,31 +194,61 @@ class Procedures(SourcesTest):
     def test_a_wait_that_the_request_always_follows_excuses_no_copy(self):
         self.assert_not_lost("call finish(requests)\n" + RECEIVE("values"))
 
-    def test_a_copy_works_if_the_second_call_of_a_statement_waits(self):
-        self.assert_all_right(
+    def test_a_copy_is_refused_even_if_the_second_call_of_a_statement_waits(self):
+        self.assert_refused_until_cured(
             EXCHANGE + "call check(finished(requests))",
             EXCHANGE + "do while (MPI_Wtime() < 1d30 .and. finished(requests) /= 0)\nend do",
         )
 
-    def test_a_copy_works_if_a_call_above_the_request_waits(self):
-        self.assert_all_right(
+    def test_a_copy_is_refused_even_if_a_call_above_the_request_waits(self):
+        self.assert_refused_until_cured(
             EACH(f"if (k == 2) then\ncall finish(requests)\nelse\n{EXCHANGE}end if"),
             EACH(f"call finish(requests)\nif (k == 2) exit\n{EXCHANGE}"),
         )
 
-    def test_a_copy_works_if_a_request_under_another_name_is_completed(self):
-        self.assert_all_right(
+    def test_a_copy_is_refused_even_if_a_request_under_another_name_is_completed(self):
+        self.assert_refused_until_cured(
             "call inner\ncall finish(requests)\ncontains\n" + INTERNAL("inner", EXCHANGE),
             f"associate (pending => requests(1))\n{EXCHANGE}"
             "call MPI_Wait(pending, MPI_STATUS_IGNORE, i)\nend associate",
         )
 
-    def test_a_copy_works_if_its_other_name_has_come_to_mean_a_variable(self):
-        self.assert_all_right(
+    def test_a_copy_is_refused_if_a_pointer_has_ever_stood_for_it(self):
+        self.assert_refused_until_cured(
             "p => values\np => spare\n" + RECEIVE("p"),
             "p => spare\nif (post /= 0) p => values\n" + RECEIVE("p"),
-            f"block\ninteger, pointer :: values(:)\nvalues => spare\n{RECEIVE('values')}end block",
             "p => values\ncall aim(p)\n" + RECEIVE("p"),
+            rest=SEND,
+        )
+
+    def test_a_request_on_a_copy_is_refused_through_any_pointer(self):
+        self.assert_not_lost(
+            "p => spare\nif (post == 0) p => values\n" + RECEIVE("p"),
+            EACH(f"if (k == 2) {RECEIVE('p')}p => values"),
+            SCALAR("q => spare(1)", f"if (post == 0) then\n{AIM}else\n{AIM}end if\n"),
+            "shared => values\n" + RECEIVE("shared"),
+            f"block\ntype(view) edge\nedge%p => values\n{RECEIVE('edge%p')}end block",
+            f"shared => values\np => shared\n{RECEIVE('p(1)')}",
+            "block\ntype(view) edge\nedge = view(values)\n"
+            f"associate (name => edge%p)\n{RECEIVE('name')}end associate\nend block",
+            "call aim_at(p, values)\n" + RECEIVE("p"),
+            "call c_f_pointer(c_loc(values), p, [2])\n" + RECEIVE("p"),
+            "call receive_at(c_loc(values), requests(1))",
+            "p => values\ncall inner\ncontains\n" + INTERNAL("inner", RECEIVE("p")),
+            f"call inner\n{RECEIVE('p')}contains\n" + INTERNAL("inner", "p => values"),
+        )
+
+    def test_a_copy_works_through_a_pointer_on_which_no_request_starts(self):
+        self.assert_all_right(
+            "p => values\np = [1, 2]",
+            "shared => values\nshared = [1, 2]",
+            "block\ntype(view) edge\nedge%p => values\nedge%p = [1, 2]\nend block",
+            "p => values\ncall MPI_Allreduce([1, 2], p, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, i)",
+        )
+
+    def test_a_copy_works_if_a_request_is_on_a_namesake(self):
+        self.assert_all_right(
+            f"block\ninteger, pointer :: values(:)\nvalues => spare\n{RECEIVE('values')}end block",
             "call inner\ncontains\n"
             + INTERNAL(
                 "inner", "integer, pointer :: values(:)\nvalues => spare\n" + RECEIVE("values")
@@ -202,3 +266,117 @@ class Procedures(SourcesTest):
             length=20000,
             options=["-frecursive"],
         )
+
+
+CHOSEN = """module posts
+use mpi
+type pair
+integer first, second
+end type
+type point
+integer x, y
+type(pair) inner
+end type
+contains
+subroutine post(values, request){suffix}
+{dummy}
+integer request
+{body}
+end
+subroutine fill(values, request)
+integer values(2), request
+values = [1, 2]
+end
+end
+module edges
+use posts
+type, abstract :: edge
+contains
+procedure(post), deferred, nopass :: start
+procedure(fill), deferred, nopass :: prepare
+end type
+type, extends(edge) :: halo
+procedure(post), pointer, nopass :: member => null()
+contains
+procedure, nopass :: start => post
+procedure, nopass :: prepare => fill
+end type
+procedure(post), pointer :: global
+end
+use edges
+type(point) :: points(2) = point(1, 2, pair(0, 0))
+class(edge), allocatable :: side
+type(halo) plain
+procedure(post), pointer :: local
+integer :: request = MPI_REQUEST_NULL, whole(2) = 0
+allocate (halo :: side)
+local => post
+global => post
+plain%member => post
+call MPI_Init(i)
+call {call}, request)
+{rest}
+call MPI_Finalize(i)
+print '(a, *(1x, i0))', 'got', whole + points%inner%first
+contains
+subroutine apply(action, values, request)
+procedure(post) action
+integer values(2), request
+call action(values, request)
+end
+end
+"""
+START = "call MPI_Irecv(values, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, i)"
+FINISH = SEND + "call MPI_Wait(request, MPI_STATUS_IGNORE, i)"
+SELECTED = f"select type (values)\ntype is (integer)\n{START}\nend select"
+RANKED = f"select rank (values)\nrank (1)\n{START}\nend select"
+ON_THE_FIRST = START.replace("values", "values(1)%first")
+
+
+class ChosenAtRunTime(SourcesTest):
+    def program(self, call, **changes):
+        fields = {"dummy": "integer values(2)", "body": START, "rest": FINISH, "suffix": ""}
+        return CHOSEN.format(call=call, **fields | changes)
+
+    def apart(self, text):
+        posts, rest = text.split("module edges")
+        edges, main = rest.split("use edges")
+        return posts, "module edges" + edges, "use edges" + main
+
+    def test_a_copy_is_refused_however_its_procedure_is_reached(self):
+        for call in "side%start(", "local(", "global(", "plain%member(", "apply(post, ":
+            with self.subTest(call):
+                text = self.program(call + "points%inner%first")
+                self.assert_refused(DISCARDED, text)
+                self.assert_refused(DISCARDED, *self.apart(text))
+                self.assert_right(*self.apart(self.program(call + "whole")))
+
+    def test_a_copy_works_for_another_binding(self):
+        self.assert_right(*self.apart(self.program("side%prepare(points%inner%first", rest="")))
+
+    def test_a_copy_is_refused_for_any_kind_of_dummy_argument(self):
+        for changes in (
+            {"dummy": "class(*) values(:)", "body": SELECTED},
+            {"dummy": "type(*) values(..)"},
+            {"dummy": "integer values(..)", "body": RANKED},
+            {"dummy": "integer values(:)", "suffix": " bind(c)"},
+        ):
+            with self.subTest(changes):
+                self.assert_refused(DISCARDED, self.program("post(points%x + 1", **changes))
+                self.assert_right(self.program("post(whole", **changes))
+
+    def test_a_component_for_a_polymorphic_argument_is_refused(self):
+        for call, dummy, body in (
+            ("post(points%y", "class(*) values(:)", SELECTED),
+            ("post(points%inner", "class(pair) values(:)", ON_THE_FIRST),
+        ):
+            text = self.program(call, dummy=dummy, body=body)
+            text = text.replace("call action(values, request)", "")  # `values` has another type
+            self.assert_refused("; pass a contiguous variable", text)
+
+    def test_a_section_for_a_polymorphic_argument_works(self):
+        text = self.program(
+            "post(points(2:)", dummy="class(*) values(:)", body="", rest="whole = [1, 2]"
+        )
+        renamed = text.replace("use edges\ntype(point)", "use edges, dot => point\ntype(dot)")
+        self.assert_right(renamed.replace("= point(", "= dot("))

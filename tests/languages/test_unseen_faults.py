@@ -15,29 +15,6 @@ class OpenBugs(FortranTest):
         report = self.run_job(self.build(compiler, *sources, *options), ranks=1)
         self.assertIn("got 1 2", report["output"])
 
-    @open_bug("fortran-stack-copy-beside-a-wait", "got 0 0")
-    def test_a_request_on_a_component_in_a_procedure_that_waits_for_another(self):
-        self.check(
-            OURS,
-            f"""use mpi
-            {POINTS}
-            type(point) :: points(2) = point(0, 0)
-            integer :: requests(2) = MPI_REQUEST_NULL
-            call MPI_Init(i)
-            call post(points%x, requests, 2)
-            call MPI_Send([1, 2], 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, i)
-            call MPI_Wait(requests(1), MPI_STATUS_IGNORE, i)
-            {SHOW}, points%x
-            end
-            subroutine post(values, requests, awaited)
-            use mpi
-            integer values(2), requests(2), awaited
-            call MPI_Irecv(values, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, requests(1), i)
-            call MPI_Wait(requests(awaited), MPI_STATUS_IGNORE, i)
-            end""",
-            options=["-O0"],
-        )
-
     @open_bug("fortran-untaken-request-is-refused", "is a copy that gfortran discards")
     def test_a_component_for_a_procedure_that_starts_no_request_this_time(self):
         self.check(

@@ -1,5 +1,6 @@
-# Finds the dummy argument in which an address lies, also through descriptors, associate names and
-# local pointers. The rules come after those that ask, since a call sees a pointer before it changes it.
+# Finds the places in which an address may lie. A place is a dummy argument's number, "local p" for a local
+# pointer or an associate name, "%p" or the linker's name for a pointer that is a component or a module's,
+# or the bare name of what may be the host's. The compiler's temporaries are seen through.
 
 # Reduces a call's arguments to the addresses from which they start, with no casts, indices or offsets.
 # &(*d)[4] gives &*d, (real *) (p.data + 8) gives p.data, and &(d.0 + 8)->x gives &d.0@x.
@@ -32,95 +33,92 @@ function variable_at(address) {
   return address ~ /[*@&]/ ? "" : address
 }
 
-# The argument's place, or 0. The address of a component counts only if it `is_data`, since that of a
-# pointer's descriptor looks the same. A host is listed after its internal procedures, so for what may
-# be its argument this gives the name.
-function dummy_of(address, is_data,    path, name, component, place) {
+# The procedure's own place, or 0. Sets `is_doubtful_place` unless the address surely lies in it: that of a component
+# looks the same whether it has data or a pointer's descriptor.
+function own_place_of(address,    path, name, component) {
+  name = match(address, /[A-Za-z_][A-Za-z0-9_$]*/) ? substr(address, RSTART, RLENGTH) : ""
+  is_doubtful_place = name in is_indirect_dummy
+  if (is_doubtful_place && address == "*" name) address = name
+  else if (is_doubtful_place || name != "" && !(name in dummy_place)) is_doubtful_place = sub(/@(_data(\.data)?|data$|base_addr$)/, "", address)
   if (!match(path = variable_at(address), /^[A-Za-z_][A-Za-z0-9_$]*(\.[0-9]+)?/)) return 0
   component = substr(path, RLENGTH + 1)
   name = array_of(substr(path, 1, RLENGTH))
-  if (name in target_of) place = target_of[name]
-  sub(/\.0$/, "", name)
-  if (!place && name in dummy_place) place = dummy_place[name]
-  if (!place && name ~ /^[a-z][a-z0-9_$]*$/ && !(name in holds_address) && address !~ /^&[^*@]*$/) place = name
-  if (component == "" || component == ".data") return place
-  return is_data && may_be_array(place) ? place : 0
-}
-
-function takes_no_descriptors(call) { return call in rows && call !~ /_f(08)?ts/ }
-function may_be_of_host(place) { return place ~ /^[a-z]/ }
-function may_be_array(place) { return place in is_array_dummy || may_be_of_host(place) }
-function is_argument(owner, place) { return !may_be_of_host(place) || (owner, place) in place_in_host }
-
-$1 == "static" && match($0, / [a-z][a-z0-9_$]*\.[0-9]+ \(/) {
-  name = before(substr($0, RSTART + 1), ".")
-  is_host_of[procedure, name] = 1
-  for (dummy in dummy_place) if (dummy_place[dummy] in is_array_dummy) place_in_host[name, dummy] = dummy_place[dummy]
-}
-
-# ---- Other names. A pointer is followed only while it cannot have got a target that is no argument.
-
-function forget_target(name) {
-  delete target_of[name]
-  if (!(name in jumps_before_other_target)) jumps_before_other_target[name] = jumps + 0
-}
-
-# Even after this line's assignment, which a jump may have skipped.
-function may_point_elsewhere(name) { return name in jumps_before_other_target && jumps_before_other_target[name] < jumps }
-
-$1 ~ /^(if|else|goto|switch|return;?|#pragma)$/ { jumps++ }
-
-# A pointer may have its initial target again wherever its last assignment can have been skipped: after
-# the branch or loop in which that lies, and at the label of a jump from before it.
-/ goto [^ ]+;$/ && !($NF in line_of_first_jump) { line_of_first_jump[$NF] = NR }
-NF {
-  indentation = match($0, /[^ ]/)
-  while (branches && indentation <= indentation_of_branch[branches]) branches--
-  label = $1 ~ /:;$/ ? before($1, ":") ";" : ""
-  for (name in line_of_assignment) {
-    if (branches < branches_at_assignment[name] || $1 ~ /^(case|default:;)$/ && branches == branches_at_assignment[name] ||
-        label in line_of_first_jump && line_of_first_jump[label] < line_of_assignment[name]) delete target_of[name]
+  if (component !~ /^(\._data)?(\.data)?$/) {
+    if (address !~ /^&/) return 0
+    is_doubtful_place = 1
   }
-  if ($1 ~ /^(if|else|switch|while|for)$/) indentation_of_branch[++branches] = indentation
+  if (name in target_of) {
+    is_doubtful_place += has_doubtful_target[name]
+    return target_of[name]
+  }
+  sub(/\.0$/, "", name)
+  if (name in dummy_place) return name in is_value_dummy ? 0 : dummy_place[name]
+  if (name ~ /\./) return 0
+  return name in holds_address ? "local " name : name ~ /^[a-z][a-z0-9_$]*$/ ? name : 0
 }
+
+# The pointers of all sources through which an address is reached, each after a semicolon.
+function shared_places_of(address,    names, last, at, name, places) {
+  if (address in stands_for) address = "&" stands_for[address]
+  if (address ~ /^\*/ || address !~ /[.@][a-z]|_MOD_/) return ""
+  wish("tree")
+  if (address !~ /^&/) sub(/[.@]data$/, "", address)
+  last = split(address, names, /[&*.@]+/)
+  for (at = address ~ /^&/ ? 2 : last; at <= last; at++) {
+    name = names[at]
+    if (name ~ /_MOD_/) places = places (substr(name, index(name, "_MOD_") + 5) in names_a_pointer ? ";" name : "")
+    else if (at > 1 + (address ~ /^&/) && "%" name in names_a_pointer) places = places ";%" name
+  }
+  return places
+}
+
+function places_of(address,    own, shared) {
+  shared = shared_places_of(address)
+  return (own = own_place_of(address)) ? own shared : substr(shared, 2)
+}
+
+function is_shared(place) { return place ~ /^%|_MOD_/ }
+function takes_no_descriptors(call) { return call in rows && call !~ /_f(08)?ts/ }
+function is_dummy(place) { return place ~ /^[1-9][0-9]*$/ }
+
 (declared = $1 == "static" && / = / ? before($0, " = ") ";" : $0) !~ / = / &&
-    declared ~ /^ .*(struct array[0-9][^ ]*|[*&]|restrict|[*] volatile) [^ ]+;$/ {
+    declared ~ /^ .*(struct (array[0-9]|__class_|CFI_cdesc_t)[^ ]*|[*&]|restrict) [^ ]+;$/ {
   gsub(/.* |;/, "", declared)
   holds_address[declared] = 1
-  delete target_of[declared]
-  delete jumps_before_other_target[declared]
-  if (/ = .*&/) has_initial_target[declared] = 1
-}
-# An asynchronous scalar pointer has a cast even where it is assigned.
-function assigned_name(    text) {
-  if ($2 == "=") return variable_of($1)
-  if ($0 !~ /^ *\([a-z][^*]*\*\) [a-z][a-z0-9_$]* = /) return ""
-  text = before($0, " = ")
-  sub(/.* /, "", text)
-  return text
-}
-/ = / && assigned_name() in holds_address {
-  name = assigned_name()
-  if (name in has_initial_target) {
-    line_of_assignment[name] = NR
-    branches_at_assignment[name] = branches
-  }
-  if (/ = 0B;$/) delete target_of[name]
-  else if (!may_point_elsewhere(name) && (place = dummy_of(assigned_address(), name !~ /^D\./))) target_of[name] = place
-  else forget_target(name)
-}
-function passes_address_of(name,    addresses, at) {
-  for (at = split_addresses(call_text, addresses); at > 0; at--) if (addresses[at] == "&" name) return 1
-  return 0
-}
-{
-  for (nth = 1; select_call(nth); nth++) {
-    if (without_underscores(callee) in rows) continue
-    for (name in target_of) {
-      if (name !~ /\./ && (names_internal_procedure(callee) || passes_address_of(name))) forget_target(name)
-    }
-  }
 }
 
-/^}/ { split("", holds_address); split("", target_of); split("", jumps_before_other_target) }
-/^}/ { split("", has_initial_target); split("", line_of_assignment); split("", line_of_first_jump) }
+# A pointer stands for every target that it ever gets, wherever that statement lies. An address that is
+# stored elsewhere, as in a dummy argument, cannot be followed, and so counts as kept.
+function note_assignment(destination, address, is_test,    place, name, addresses, pointer) {
+  if ((place = places_of(address)) == "") return
+  name = destination
+  sub(/^\([^()]*(\([^()]*\))?[^()]*\) /, "", name)  # an asynchronous pointer has a cast even here
+  sub(/(\._data)?(\.data|\.base_addr)?$/, "", name)
+  if (is_test && !(name in holds_address)) return
+  if (name ~ /^[A-Za-z_][A-Za-z0-9_$]*\.[0-9]+$/) {
+    target_of[name] = place
+    has_doubtful_target[name] = is_doubtful_place
+  } else if (name in holds_address) {
+    hand_on(place, "internal " procedure, "local " name)
+  } else if (split_addresses("(" destination ");", addresses) && (pointer = shared_places_of(addresses[1])) != "") {
+    hand_on(place, "", substr(pointer, 2))
+  } else if (name !~ /^[a-z]+_parm\.[0-9]/) {  # as for the unit of a WRITE
+    keep(place)
+  }
+}
+/^ .* = / && $1 !~ /^(static|#pragma|for)$/ { note_assignment(substr(before($0, " = "), match($0, /[^ ]/)), assigned_address(), / [!=]= /) }
+$1 ~ /memcpy$/ && $2 ~ /_rank_/ && split_addresses($0, arguments) { note_assignment(variable_of(arguments[1]), arguments[2]) }
+
+# ---- A host hands its arguments and pointers to all its internal procedures, which are listed before it.
+
+$1 == "static" && match($0, / [a-z][a-z0-9_$]*\.[0-9]+ \(/) { is_inner[before(substr($0, RSTART + 1), ".")] = 1 }
+function hand_to_inner(inner, name,    place) {
+  if ((place = own_place_of(name)) && place != name) hand_on(place, "internal " inner, name)
+}
+/^}/ {
+  for (inner in is_inner) {
+    for (name in dummy_place) hand_to_inner(inner, name)
+    for (name in holds_address) if (name !~ /\./) hand_to_inner(inner, name)
+  }
+  split("", is_inner); split("", holds_address); split("", target_of); split("", has_doubtful_target)
+}

@@ -40,7 +40,7 @@ function may_be_local(address) {
   if (address !~ /[a-z]|^D\./) return 0
   if (has_private_copies) return 1
   if (address ~ /_MOD_/) return 0
-  return address ~ /^&[^*@]*$/ || dummy_of(address) !~ /^[1-9]/
+  return address ~ /^&[^*@]*$/ || !is_dummy(own_place_of(address)) || is_doubtful_place
 }
 
 # The modules declare their buffers TARGET.
@@ -76,6 +76,7 @@ function may_keep_address(call, place) {
 }
 
 function is_called_by(name, linked_name,    names, at) {
+  if (definitions[name] > 1) return 0
   for (at = names_for_callers(name, names); at > 0; at--) if (names[at] == linked_name) return 1
   return 0
 }

@@ -47,6 +47,7 @@ function note_calls(line, unit,    call) {
 function note_attributes(name, line) {
   if (line ~ / POINTER/) names_a_pointer[name] = 1
   if (line ~ / POINTER/ && line ~ / DIMENSION/) names_an_array_pointer[name] = 1
+  if (line ~ / EXTERNAL/ && line !~ / MODULE-PROC/) names_an_external[name] = 1
   if (line ~ / MODULE-PROC/) names_a_module_procedure[name] = 1
   if (line ~ / ALLOCATABLE/) names_an_allocatable[name] = 1
 }
@@ -56,6 +57,7 @@ function note_binding(binding, target, module,    linked) {
   linked = without_underscores("__" module "_MOD_" target)
   if (!(binding in bound_to)) bound_to[binding] = linked
   if (bound_to[binding] != linked) bound_to[binding] = ""
+  if (!was_bound[binding, target]++) bindings_of[target] = bindings_of[target] " " binding
   note_other_name(binding, target)
 }
 
@@ -69,7 +71,7 @@ function read_parse_tree(    line, words, count, unit, outermost, symbol, module
     if (line ~ /^ *procedure name = /) {
       unit = substr(line, index(line, "=") + 2)
       if (line ~ /^p/) outermost = unit
-      else host_of[unit] = outermost
+      else hosts_of[unit] = hosts_of[unit] " " (host_of[unit] = outermost)
     } else if (line ~ /^ *symtree: /) {
       split(line, words, "'")
       symbol = words[4]
@@ -78,9 +80,11 @@ function read_parse_tree(    line, words, count, unit, outermost, symbol, module
     } else if (line ~ /^ *PROCEDURE.* => /) {
       count = split(line, words, " ")
       note_binding(words[count - 2], words[count], module)
+      if (line !~ /DEFERRED/ && module == outermost) is_bound_here[words[count - 2], words[count]] = 1
     } else if (line ~ /^ *attributes: /) {
       if (line ~ /CONTIGUOUS|ALLOCATABLE/) is_contiguous_dummy[unit, symbol] = 1
       if (match(line, /USE-ASSOC\([^)]*/)) module = substr(line, RSTART + 10, RLENGTH - 10)
+      if (line ~ / MODULE-PROC/) module_of[symbol] = module
       note_attributes(symbol, line)
     } else if (match(line, /\([a-z][a-z0-9_$]* \([A-Z]/) && line !~ /CALL /) {
       note_attributes("%" substr(line, RSTART + 1, RLENGTH - 4), line)

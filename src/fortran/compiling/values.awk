@@ -62,6 +62,29 @@ END {
   }
 }
 
+# ---- Components for polymorphic arguments. gfortran passes the whole elements of points%x, with the type of x.
+
+$1 ~ /^class\.[0-9]+\._vptr$/ && match($NF, /__vtab_.*;/) { named_type[before($1, "._vptr")] = substr($NF, RSTART, RLENGTH) }
+$1 ~ /^class\.[0-9]+\._data$/ && match($NF, /parm\.[0-9]+/) && (name = substr($NF, RSTART, RLENGTH)) in is_of_derived_type {
+  passed_type[before($1, "._data")] = is_of_derived_type[name]
+}
+
+# The table of a type with a very long name is named by a hash, which tells nothing.
+function has_other_type(name) {
+  return name in named_type && name in passed_type && passed_type[name] != "unknown" &&
+    named_type[name] !~ /^__vtab_[0-9A-F]+;$/ && !index(tolower(named_type[name]), "_" tolower(passed_type[name]) ";")
+}
+{
+  for (nth = 1; select_call(nth); nth++) {
+    for (place = call_text ~ /class\./ ? split_arguments(call_text, arguments) : 0; place > 0; place--) {
+      if (!has_other_type(variable_of(arguments[place]))) continue
+      refuse(plain_name(callee), place, "a component for a polymorphic argument, for which gfortran passes other elements;" \
+        " pass a contiguous variable")
+    }
+  }
+}
+/^}/ { split("", named_type); split("", passed_type) }
+
 # ---- Copies that a call writes, but that gfortran never reads back
 
 $1 ~ /^D\.[0-9]+$/ && /= \*\(+integer\(kind=[0-9]+\) \*\) .*S\.[0-9]/ { is_index[$1] = 1 }
