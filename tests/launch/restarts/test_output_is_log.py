@@ -6,7 +6,7 @@ import os
 from harness import SECRET, LaunchTest, wait_until
 from job_test import SLUICE, free_port
 
-FILTER = "touch ran; read record; echo $SLUICE_ATTEMPT $record; [ $SLUICE_ATTEMPT = 1 ] || kill -9 $$"
+FILTER = "touch ran; read word; echo $SLUICE_ATTEMPT $word; [ $SLUICE_ATTEMPT = 1 ] || kill -9 $$"
 BOTH_ATTEMPTS = ["0 record", "1 record"]
 
 
