@@ -237,6 +237,14 @@ In seven traced failures the collector took the local greedy sender's 10,065 mes
 
 Its reviewer planted two bugs. One always grants to the greedy senders first, and nothing else while a grant runs: both the old test and the new failed every run. The other only takes the lowest waiting sender and not the next in turn, and neither test noticed.
 
+That sleep also hides any starvation that only a fast collector causes. So `starvation_test.cpp` runs the same job, pools and bound on real endpoints in virtual time, where no sender lacks a processor and the collector never slows down.
+It takes 0.3, 3 or 500 µs for each result, and the far senders' round trip is 0 or 200 µs. We planted two bugs, and the real-process test passed 3 of 3 runs with each:
+
+| Planted bug | Of the 12 cases in virtual time |
+|---|---|
+| the turn never moves on from the lowest waiting sender | all fail |
+| the modest senders get no grant in the first 100 ms | the 8 with a fast collector fail |
+
 ## The fence's tests under ASan need the host
 
 Thirteen of them take six minutes of processor time, and `ctest` starts about eight at once. Beside other work that kept the load at 100 to 360, eight missed their deadlines in one run, and seven in another.

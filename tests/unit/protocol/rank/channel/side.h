@@ -44,13 +44,14 @@ class Side : private Port {
   void set_closed(bool) override {}
   void raise_alert(Time) override {}
   bool read_memory(RankId, std::uint64_t, Bytes) override { return false; }
-  Time now() const override { return {}; }
+  Time now() const override { return clock; }
 
   std::vector<std::byte> pool_;
   std::vector<std::byte> payload_;
   std::vector<std::pair<PacketHeader, std::vector<std::byte>>> sent_;
 
  public:
+  Time clock{};
   Endpoint endpoint;
   int queries = 0;
   std::size_t bytes_filled_by_port = 0;
