@@ -709,3 +709,4 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | OL1 | Seven tests that demanded exit code 1 after repeated output, and the expected failure of a filter that stamps its results, are replaced by `test_output_is_log.py`. The resumed program of `test_shared_files.py` now exits with 0. The launcher's harness declares every output a log | Not yet reviewed. The author: a file or pipe of results is now refused before any rank runs, which is stricter. With `2>&1` a repeat now exits with 0, which is looser, and [is the new rule](bugs/restart-repeats-output-that-differs.md). |
 | FK1 | In `test_procedures.py`, `test_across_sources.py` and `test_mpifort.py`, ten tests that let a copy pass for a procedure that waits, or whose pointer may have another target, now expect a refusal. The test of a wait for another request has lost its `open_bug` mark | Not reviewed yet. [The rule has changed](fortran-kept-arguments.md). The bodies are the same, and in the first two files each must also give the right data with the cure. |
 | FK2 | The library's tests of a request on the end of a copied component, and of a persistent send of a transpose in a procedure, now run only as MPICH's binaries, and expect `mpifort` to refuse. The comparison with gfortran's object passes `fill` a constant in place of a scalar argument | Not reviewed yet. The first two have the same assertions on the library, with fewer builds. **The last is looser:** a source that hands on a scalar argument now has notes. |
+| EV1 | Tests that sent SIGTERM to one machine of a `--join` follow [the new rule](bugs/eviction-under-join-ends-the-job.md). Four in `test_signals.py` and `test_ending.py` and three scenarios of the audit still signal one, and demand the same checkpoints with 75 and the machine's name. Those in `test_who_asked.py`, `test_wrapped_signals.py` and `test_join_restarts.py` signal all | Not reviewed yet. The old ones demanded the bug. One demand is weaker: with `--restarts`, ranks that end before `MPI_Finalize` give 143 and a watch 1, where both gave the rank's code. |

@@ -99,6 +99,8 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [`mpi_minimum_memory_alignment` was ignored](alignment-hint-ignored.md) |  | fixed |
 | [mpifort refuses an allocated pointer if any dummy pointer is aimed at a component](allocated-pointer-is-refused-beside-a-view.md) |  | fixed |
 | [A legal alltoall between interleaved fields copies its whole input](alltoall-of-interleaved-fields-copies-its-input.md) |  | fixed |
+| [An evicted machine of a `--join` ended a half-done job with 0](eviction-under-join-ends-the-job.md) |  | fixed |
+| [With `--join`, machines exited with 0 after another had lost output](lost-output-passes-for-success.md) |  | fixed |
 | [After a restart, results on the standard output could come twice, with exit code 0](restart-repeats-output-that-differs.md) |  | fixed |
 | [A restarted job that is right exited with 1 if it printed all its earlier lines again](resumed-job-taken-for-a-repeat.md) |  | fixed |
 | [One line of another rank lets a restarted filter succeed with results twice](another-ranks-line-hides-a-repeat.md) |  | fixed |

@@ -262,7 +262,7 @@ def outstay_grace(stage):
     stage.machines[0].note(kind="end of the grace", at=end, machines=list(stage.machines))
     for machine in stage.machines.values():
         code = machine.launcher.wait(TOLD_WITHIN_SECONDS)
-        holds = code == 128 + signal.SIGTERM and time.time() >= end
+        holds = code == (128 + signal.SIGTERM if machine is stage.machines[1] else 75) and time.time() >= end
         stage.facts.append(("ending", holds, f"{code}, {time.time() - end:.1f} s after the grace"))
 
 

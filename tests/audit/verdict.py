@@ -103,6 +103,8 @@ class Verdict:
         self.report = next(
             (machine["report"] for machine in self.machines if machine["report"]), {}
         )
+        # The ranks of a checkpoint end well, but only one machine was asked to stop.
+        self.is_evicted = self.job["quirk"] == "checkpoint"
         self.complaints = []
         self.figures = collections.Counter()
         self.checked = {"once", "order", "ending"}
@@ -202,7 +204,7 @@ class Verdict:
         ] + [
             f"machine {machine['id']} ended with {machine['ending']}: {machine['output'][:2]}"
             for machine in self.machines
-            if (machine["ending"] or {}).get("code") != 0
+            if (machine["ending"] or {}).get("code") != (75 if self.is_evicted else 0)
         ]
         self.expect("progress", not problems and self.records, "; ".join(problems[:3]))
         self.expect("report", problems or "recoveries" in self.report, "there is no report")
@@ -214,6 +216,9 @@ class Verdict:
             self.expect("delay", under_load, f"the job did not run on through {fault}")
         for machine in self.machines:
             noise = [line for line in machine["output"] if "deadlock" in line or "fatal" in line]
+            if self.is_evicted and noise:
+                line = noise.pop(0)
+                self.expect("ending", "machine 2 " in line and "is shutting down" in line, line)
             self.expect("ending", problems or not noise, f"a sound job printed {noise}")
 
     def check_memory(self):
@@ -421,7 +426,8 @@ class Verdict:
         claims = {
             "bytes delivered": report["bytes_delivered"] >= self.figures["bytes"],
             "unconfirmed recoveries": report["recoveries_unconfirmed"] == 0,
-            "the ending": report["exit_code"] == code and report["fatal_error"] is None,
+            "the ending": (report["exit_code"], report["fatal_error"] is None)
+            == ((75, False) if self.is_evicted else (code, True)),
         }
         if job["launcher"] == "sluice":  # only then is the agent a rank's parent
             claims["the agents' memory"] = report["agent_peak_rss_bytes"] >= agent_peak - MIB

@@ -25,6 +25,11 @@ class AgentService : public NodeService {
   const std::optional<StopRequests>& stop_requests() override {
     return agent_.machine().stop_requests();
   }
+  void hold_end_for_output() override { agent_.machine().hold_end_for_output(); }
+  void on_output_settled(bool is_whole) override { agent_.machine().on_output_settled(is_whole); }
+  std::optional<NodeId> machine_that_lost_output() override {
+    return agent_.machine().machine_that_lost_output();
+  }
   bool watches_heartbeats() override { return agent_.has_started() && !agent_.has_finalized(); }
   pid_t wrapped_program(RankId rank) override { return agent_.wrapped_program(rank); }
   std::optional<JobFailure> find_unfinished_program() override {

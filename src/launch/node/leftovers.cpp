@@ -28,19 +28,25 @@ void Leftovers::on_exited(const EndedChild& orphan) {
   if (!first) first = orphan;
 }
 
+bool Leftovers::are_awaited(const Descendants& descendants, Console& console, Time deadline) {
+  const std::vector<pid_t> left = descendants.of_first_generation();
+  if (left.empty() || os::now() >= deadline) return false;
+  if (!tell_of_wait_at_) tell_of_wait_at_ = os::now() + kTellOfWaitAfter;
+  if (os::now() >= *tell_of_wait_at_) {
+    tell_of_wait_at_ = kNever;
+    console.say(fmt::format(
+        "the ranks have ended; waiting up to {:.0f} s more for {}, which they have left running",
+        in_seconds(deadline - os::now()), describe(left.front(), os::name_of(left.front()))));
+  }
+  return true;
+}
+
 int Leftovers::wait(const Descendants& descendants, Console& console, Time deadline) {
-  const Time tell_at = os::now() + kTellOfWaitAfter;
   for (int interrupt = 0;; interrupt = wait_for_interrupt(kLookEvery)) {
     for (const pid_t child : descendants.of_first_generation()) {
       if (const std::optional<EndedChild> ended = collect_if_ended(child)) on_exited(*ended);
     }
-    const std::vector<pid_t> left = descendants.of_first_generation();
-    if (left.empty() || interrupt != 0 || os::now() >= deadline) return interrupt;
-    if (os::now() >= tell_at && !std::exchange(has_told_of_wait_, true)) {
-      console.say(fmt::format(
-          "the ranks have ended; waiting up to {:.0f} s more for {}, which they have left running",
-          in_seconds(deadline - os::now()), describe(left.front(), os::name_of(left.front()))));
-    }
+    if (interrupt != 0 || !are_awaited(descendants, console, deadline)) return interrupt;
   }
 }
 

@@ -21,8 +21,10 @@ class Leftovers {
   // For each child that we have adopted, whenever it ends.
   void on_exited(const EndedChild& orphan);
 
-  // Call it when the ranks have exited. Collects our children until none is left, the deadline has
-  // come or we are interrupted. Returns the interrupt, or 0.
+  // These two are for when the ranks have exited. This one is true while some child is left and
+  // the deadline has not come. It does not block.
+  bool are_awaited(const Descendants& descendants, Console& console, Time deadline);
+  // Collects our children while they are awaited, or until an interrupt. Returns that, or 0.
   int wait(const Descendants& descendants, Console& console, Time deadline);
 
   // Why the job is no success, given the signals that it has had. What still runs counts as killed.
@@ -32,7 +34,7 @@ class Leftovers {
  private:
   std::optional<EndedChild> failed_;
   std::optional<EndedChild> terminated_;  // which is how a wrapper stops its helpers
-  bool has_told_of_wait_ = false;
+  std::optional<Time> tell_of_wait_at_;
 };
 
 }  // namespace sluice::launch

@@ -40,6 +40,10 @@ class NodeService {
   // Set once any machine has done so. It is that machine's until the job has ended well, and then
   // the whole job's.
   virtual const std::optional<StopRequests>& stop_requests() = 0;
+  // As the Machine's functions of these names.
+  virtual void hold_end_for_output() = 0;
+  virtual void on_output_settled(bool is_whole) = 0;
+  virtual std::optional<NodeId> machine_that_lost_output() = 0;
   // True while a missing heartbeat would give away any rank that is stopped.
   virtual bool watches_heartbeats() { return false; }
   // The MPI program below the rank's wrapper script, if one is known to be running; or else 0.

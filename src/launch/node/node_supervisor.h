@@ -100,6 +100,7 @@ class NodeSupervisor {
   void release_held_exit();
   std::optional<NodeId> find_shutdown_behind_failure();
   std::optional<NodeId> machine_shutting_down() const;
+  std::string name_of(NodeId machine) const;
   JobFailure shutdown_of(NodeId machine) const;
   JobFailure failure() const;
   void begin_termination();
@@ -116,6 +117,8 @@ class NodeSupervisor {
   bool is_over();
   bool must_stay_for_neighbours();
   Outcome conclude();
+  Time settle_output();
+  Time end_of_linger();
   void linger();
   std::optional<Outcome> find_loss();
 
@@ -172,6 +175,8 @@ class NodeSupervisor {
   int latest_signal_ = 0;
   bool has_lost_a_wrapper_ = false;
   Leftovers leftovers_;
+  std::optional<Time> lingers_since_;
+  bool awaits_output_ = false;
   Countdown countdown_;
 };
 

@@ -32,7 +32,6 @@ class Peer : private Regrouping::Port {
   void on_status_request(Door& door, Door::Caller caller, const Message& request);
   Duration jobs_age() const { return Duration(regrouping_.standing().age_ns); }
   void keep_time_limit();
-  void heed_interrupt();
   void give_up();
   Ending conclude();
 

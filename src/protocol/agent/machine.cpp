@@ -316,6 +316,12 @@ void Machine::hold_end() { parts_->lifecycle.hold_end(); }
 bool Machine::awaits_only_release() const { return parts_->lifecycle.awaits_only_release(); }
 void Machine::release_end() { parts_->lifecycle.release_end(); }
 
+void Machine::hold_end_for_output() { parts_->lifecycle.hold_end_for_output(); }
+void Machine::on_output_settled(bool is_whole) { parts_->lifecycle.on_output_settled(is_whole); }
+std::optional<NodeId> Machine::machine_that_lost_output() const {
+  return parts_->lifecycle.machine_that_lost_output();
+}
+
 const std::optional<JobFailure>& Machine::failure() const { return parts_->lifecycle.failure(); }
 const std::optional<JobFailure>& Machine::other_speakers_failure() const {
   return parts_->lifecycle.other_speakers_failure();

@@ -120,6 +120,12 @@ class Machine {
   bool awaits_only_release() const;
   void release_end();
 
+  // For an owner that forwards its ranks' output. The job does not end before on_output_settled(),
+  // and then every machine knows of one that has lost some, if any has.
+  void hold_end_for_output();
+  void on_output_settled(bool is_whole);
+  std::optional<NodeId> machine_that_lost_output() const;
+
   const std::optional<JobFailure>& failure() const;
   // The failure that machine 0 has heard from its deputy, or the deputy from machine 0. One of the
   // two tells the user, and they may disagree about which.

@@ -152,7 +152,7 @@ class Interrupts(LaunchTest):
         runs[1].wait_ready(1)
         os.kill(runs[1].pid, signal.SIGTERM)
         for run in runs:
-            self.assert_fatal(run, "interrupted by SIGTERM", code=143)
+            self.assert_fatal(run, "interrupted by SIGTERM", code=143 if run is runs[1] else 75)
 
     def test_nohup_is_respected(self):
         run = self.start_command("nohup", SLUICE, "run", "-n", 2, subject(), "until", "stop")

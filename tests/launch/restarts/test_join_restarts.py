@@ -168,5 +168,5 @@ class Rules(LaunchTest):
         runs = self.start_three(subject(), "checkpoint")
         for run in runs[:2]:
             run.wait_ready(1)
-        os.kill(runs[1].pid, signal.SIGTERM)
+        processes.send_signal([run.pid for run in runs[:2]], signal.SIGTERM)
         self.assertEqual(self.ending(runs), ([0] * 3, 1))

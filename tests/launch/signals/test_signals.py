@@ -24,9 +24,17 @@ class Signals(hosted.Hosted, hydra.HydraTest):
 
     def assert_checkpoints(self, runs, number, code=0):
         self.assertEqual([run.code for run in runs], [code] * len(runs), runs[0].err)
+        self.assert_all_have_saved(runs, number)
+        self.assertNotIn(FATAL, "".join(run.err for run in runs))
+
+    def assert_all_have_saved(self, runs, number):
         self.assertEqual(sorted(line for run in runs for line in run.lines("checkpoint")),
                          [f"checkpoint {rank} on {number}: 15" for rank in range(6)])
-        self.assertNotIn(FATAL, "".join(run.err for run in runs))
+
+    def assert_interrupted(self, runs, signalled):
+        """To the other machines of a --join, that one has shut down."""
+        for run in runs:
+            self.assert_fatal(run, "interrupted by SIGTERM", code=143 if run is signalled else 75)
 
     def test_user_signals_go_to_the_ranks(self):
         for number, wrapper in ((signal.SIGUSR1, ()), (signal.SIGUSR2, WRAPPER)):
@@ -72,7 +80,12 @@ class Signals(hosted.Hosted, hydra.HydraTest):
         for wrapper in ((), WRAPPER):
             for runs in self.each_ready_form(*wrapper, subject(), "checkpoint"):
                 os.kill(runs[-1].pid, signal.SIGTERM)
-                self.assert_checkpoints(runs, signal.SIGTERM)
+                if len(runs) == 1:
+                    self.assert_checkpoints(runs, signal.SIGTERM)
+                else:
+                    for run in runs:
+                        self.assert_fatal(run, "machine 2", "is shutting down", code=75)
+                    self.assert_all_have_saved(runs, signal.SIGTERM)
                 self.assertEqual(runs[0].err.count("SIGTERM"), 1)
 
     def test_sigterm_to_every_process_twice_in_a_row_and_to_some_machines_late(self):
@@ -95,8 +108,7 @@ class Signals(hosted.Hosted, hydra.HydraTest):
         for runs in self.each_ready_form("--grace", 1.5, subject(), "stubborn"):
             began = time.monotonic()
             os.kill(runs[0].pid, signal.SIGTERM)
-            for run in runs:
-                self.assert_fatal(run, "interrupted by SIGTERM", code=143)
+            self.assert_interrupted(runs, runs[0])
             self.assertGreaterEqual(time.monotonic() - began, 1.5)
 
     def test_a_second_signal_ends_the_job_at_once(self):
@@ -113,8 +125,7 @@ class Signals(hosted.Hosted, hydra.HydraTest):
     def test_ranks_that_die_of_it_are_not_blamed(self):
         for runs in self.each_ready_form("--grace", 600, subject(), "until", "never"):
             os.kill(runs[-1].pid, signal.SIGTERM)
-            for run in runs:
-                self.assert_fatal(run, "interrupted by SIGTERM", code=143)
+            self.assert_interrupted(runs, runs[-1])
 
     def test_a_user_signal_to_a_machine_that_waits_to_join_is_kept_for_the_program(self):
         port = free_port()

@@ -67,9 +67,13 @@ class Table:
                                    if name in (None, names.get(pid))], number)
         processes.send_signal(frozen, signal.SIGCONT)
 
-    def check_users_sigterm(self):
-        for runs, program in self.each_job(*RESTART):
-            os.kill(runs[0].pid, signal.SIGTERM)
+    def terminate(self, runs):
+        for number in signal.SIGSTOP, signal.SIGTERM, signal.SIGCONT:
+            processes.send_signal([run.pid for run in runs], number)
+
+    def check_users_sigterm(self, options=RESTART, programs=PROGRAMS):
+        for runs, program in self.each_job(*options, programs=programs):
+            self.terminate(runs)
             self.assert_ending(runs, OWN_CODES[program[-1]])
 
     def check_shutdown_without_restarts(self):
@@ -186,10 +190,39 @@ class UnderJoin(Table, ssh_hosts.HostsTest):
                 for host in range(3 if "--spares" in arguments else 2)]
 
     def test_the_users_sigterm_gives_the_programs_own_code(self):
-        self.check_users_sigterm()
+        self.check_users_sigterm(())
+        self.check_users_sigterm(RESTART, [each for each in PROGRAMS if "saves" in each])
+
+    def test_the_users_sigterm_restarts_no_program_that_it_ends_early(self):
+        """Such a machine leaves before it can know that the others have the signal too."""
+        early = [each for each in PROGRAMS if "saves" not in each]
+        for runs, _ in self.each_job(*RESTART, programs=early):
+            self.terminate(runs)
+            self.assertEqual([run.code for run in runs], [143] * 3, runs[0].err)
+            report = self.report()
+            self.assertEqual((report["exit_code"], report["attempts"], self.watch.code),
+                             (143, 1, 1))
 
     def test_a_shutdown_is_no_success_on_any_machine(self):
         self.check_shutdown_without_restarts()
+
+    def test_an_eviction_is_no_success_on_any_machine(self):
+        for runs, _ in self.each_job():
+            os.kill(runs[1].pid, signal.SIGTERM)
+            self.assert_ending(runs, {75}, lost=[1])
+            self.assertNotEqual(runs[1].code, 0)
+
+    def test_an_eviction_is_outlived(self):
+        for runs, _ in self.each_job(*RESTART, programs=[SAVES]):
+            os.kill(runs[1].pid, signal.SIGTERM)
+            runs[0].process.wait(120)
+            self.assert_ending(runs, {0}, attempts=2, lost=[1])
+            self.assertNotEqual(runs[1].code, 0)
+
+    def test_ctrl_c_on_one_machine_ends_the_job(self):
+        for runs, _ in self.each_job(*RESTART, programs=[SAVES]):
+            os.kill(runs[1].pid, signal.SIGINT)
+            self.assert_ending(runs, {130})
 
     def test_sigterm_to_one_agent_is_outlived(self):
         self.check_sigterm_to_an_agent()

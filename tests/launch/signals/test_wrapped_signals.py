@@ -152,9 +152,17 @@ class WrappedSignals(hydra.HydraTest):
         for runs in self.each_form(3, *command):
             for run in runs:
                 run.wait_ready(3 // len(runs))
-            os.kill(runs[-1].pid, signal.SIGTERM)
+            for run in runs:
+                os.kill(run.pid, signal.SIGTERM)
             for run in runs:
                 self.assert_checkpoints(run, 3 // len(runs), signal.SIGTERM, 0)
+        runs = self.start_nodes(3, "-n", 3, *command)
+        for run in runs:
+            run.wait_ready(1)
+        os.kill(runs[-1].pid, signal.SIGTERM)
+        for run in runs:
+            self.assert_fatal(run, "machine 2", "is shutting down", code=75)
+            self.assertEqual(len(run.lines("checkpoint ")), 1)
         run = self.start("-n", 1, *command)
         run.wait_ready(1)
         os.kill(run.pid, signal.SIGUSR1)

@@ -114,6 +114,11 @@ void Lifecycle::request_stop(const StopRequests& own) {
   begin_termination(own, config_.self);
 }
 
+void Lifecycle::on_output_settled(bool is_whole) {
+  if (!is_whole) lost_output_on_ = config_.self;
+  release_end();
+}
+
 StopRequests Lifecycle::stop_requests_of_subtree() const {
   StopRequests requests = own_stop_requests_;
   requests.merge(stages_.stop_requests_below());
@@ -220,6 +225,7 @@ void Lifecycle::advance(bool recovery_is_idle, Time now) {
     if (could_end_ && is_end_held_) return;
     if (stages_.current() == Stage::kStart) machine_list_.send_down(config_.whole_list);
     StageSummary own = roster_.summary();
+    own.lost_output_on = lost_output_on_.value_or(-1);
     own.stop_requests = own_stop_requests_;
     own.totals = machine_totals(ranks_, links_);
     own.call_balance = ranks_.call_balance();
@@ -253,6 +259,7 @@ void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
   }
   if (job.stage == Stage::kFinalize) return ranks_.on_job_finalized();
   exit_code_ = job.exit_code;
+  if (job.lost_output_on >= 0) lost_output_on_ = job.lost_output_on;
   if (job.stop_requests != StopRequests{}) stop_requests_ = job.stop_requests;
   links_.begin_closing();
   leave_by_ = now + config_.job.silence_limit.deadline();

@@ -57,6 +57,9 @@ class Lifecycle {
   void hold_end() { ranks_await_end_ = is_end_held_ = true; }
   bool awaits_only_release() const { return is_end_held_ && could_end_ && !failure_; }
   void release_end() { is_end_held_ = false; }
+  void hold_end_for_output() { is_end_held_ = true; }
+  void on_output_settled(bool is_whole);
+  std::optional<NodeId> machine_that_lost_output() const { return lost_output_on_; }
   std::string name_of(NodeId node) const;
 
   // An agent that has been paused finds everybody else silent. So this must run before anything
@@ -130,6 +133,7 @@ class Lifecycle {
   bool ranks_await_end_ = false;
   bool is_end_held_ = false;
   bool could_end_ = false;
+  std::optional<NodeId> lost_output_on_;
 };
 
 }  // namespace sluice

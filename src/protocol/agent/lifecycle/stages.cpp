@@ -6,6 +6,7 @@ void StageSummary::merge(const StageSummary& other) {
   if (exit_code == 0) exit_code = other.exit_code;
   if (a_joined_rank < 0) a_joined_rank = other.a_joined_rank;
   if (an_absent_rank < 0) an_absent_rank = other.an_absent_rank;
+  if (lost_output_on < 0) lost_output_on = other.lost_output_on;
   stop_requests.merge(other.stop_requests);
   totals.merge(other.totals);
   call_balance.merge(other.call_balance);

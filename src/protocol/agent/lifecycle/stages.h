@@ -30,6 +30,8 @@ struct StageSummary {
   std::int32_t exit_code = 0;
   RankId a_joined_rank = -1;
   RankId an_absent_rank = -1;  // exited without ever joining
+  NodeId lost_output_on = -1;  // one of the machines that have
+  std::int32_t unused = 0;
   StopRequests stop_requests;
   JobTotals totals;
   CallBalance call_balance;
