@@ -27,3 +27,20 @@ The check compares those two types. It cannot if the type's name is so long that
 
 **Cost.** A procedure that starts a request and waits for it [now refuses a copy](bugs/fortran-untaken-request-is-refused.md). Scalar arguments are followed too, so more sources have notes, and lose `-flto`.
 A source that passes on a pointer or an associate name for its dummy argument now gets `-fno-tree-pta`.
+
+## The 14 outside programs
+
+All [14](cost-of-the-fixes.md#fortran) still compile and link with `mpifort` as their only Fortran compiler. They were not run. The earlier versions were not recorded, so these may be others.
+
+| Program | Commit | Built with |
+|---|---|---|
+| NAS CG, MG, FT, EP, LU, SP and BT, 3.4, class A | `d228c8f` of thaisacs/NPB3.4-MPI | `-O2 -fallow-invalid-boz` |
+| CloverLeaf | `0fdb917` | `-O1` |
+| SPECFEM2D and SPECFEM3D, all programs | `abf3196e`, `7a1c76454` | `-O0` |
+| OpenSWPC, `swpc_3d` | `39a985b` | gfortran 16, `-O2 -ffast-math` |
+| CaNS | `98df3db` | `-O3`, on 2DECOMP&FFT 2.0.2, since the commit that it names could not be had |
+| AxiSEM, the solver | `1c1205d` | `-g -fbounds-check`, without NetCDF |
+| WaveQLab3D, the solver | `1438811` of NCI900-Training-Organisation/HPCD-CFD-WaveqLab3D | its CMake files, without optimising |
+
+WaveQLab3D's separate tool `pre_wql3d` is refused, as at `1a9e84fc`, and rightly: it reads a file into `real(G%X(:,:,:,k), 4)`.
+The notes take 0.5 MB in CaNS, 0.6 in AxiSEM, 0.7 in SPECFEM2D and 1.6 in SPECFEM3D, and each rank reads them at its start. That time was not measured.
