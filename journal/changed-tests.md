@@ -694,12 +694,13 @@ The reviewer wrote neither the links nor these changes, and read every change to
 |---|---|---|
 | LC1 | The expected failure `what_our_mpicc_built_stays_ours_with_the_systems_folder_on_the_library_path` asked for a run on Sluice. Its replacement asks for a refusal, and for MPICH only on request. `mpi.Wrappers` expects `-lsluice-check` in the link line | Not yet reviewed |
 
-## NR91 and NR92, made strict again
+## NR90 to NR92, made strict again
 
 | | Change | Review |
 |---|---|---|
 | NR93 | `a_rerun_does_not_wait_behind_the_srun_of_a_killed_front` waits 45 s again (NR91) | **Restored.** The rerun [takes 39 s](bugs/slurm-rerun-waits-behind-orphaned-srun.md), nearly all of it timers. |
 | NR94 | The nine tests of NR92 stay beside few others. What a crowd did to them by chance is now [forced](steady-tests.md#a-cut-beside-a-starved-agent): three unit tests in virtual time, and an expected failure on real processes | Not reviewed yet. |
+| NR95 | `no_sender_starves` keeps its sleep (NR90), and [a test in virtual time](steady-tests.md#senders-that-had-not-run) has the old form: the same job and bound, with a collector that never slows down | It fails with two planted bugs that the test with real processes misses, one of which only a fast collector shows. It has no agents, lanes or threads. Not yet reviewed. |
 | SS1 | Two tests of `test_series.py` that let a step name a job now also play its task, and a new one has a script's step refused. The test of the only rank's death beside a slow agent has lost its `open_bug` mark | Not reviewed yet. The assertions are the same; [the rule has changed](bugs/series-in-one-step-mixes.md). |
 
 ## Changes made since 1a9e84fc

@@ -245,8 +245,8 @@ void Lifecycle::on_stage_passed(const StageSummary& job, Time now) {
   }
   if (job.stage == Stage::kFinalize && job.call_balance.shows_disagreement()) {
     return fail(
-        "the ranks disagreed about the root, the lengths or the function of some collective, so "
-        "the job's results may be wrong",
+        "the ranks disagreed about the root, the lengths or the function of some collective, or "
+        "only some of them called it, so the job's results may be wrong",
         1, now);
   }
   check_ins_.stop();
