@@ -17,6 +17,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A program can replace a descriptor of ours between our check and our use](descriptor-replaced-between-check-and-use.md) | K20 | open |
 | [On some file systems, half an atomic write can be read after a rename](moved-file-loses-its-torn-note.md) |  | open |
 | [A rerun can start beside old ranks if nobody is left to tell of them](rerun-meets-ranks-that-nobody-tells-of.md) |  | open |
+| [In three cases an old rank can run for a moment as its host wakes](three-exceptions-to-the-lease.md) |  | open |
 | [A mismatched collective returns success, and only `MPI_Finalize` fails](mismatched-collective-returns-success.md) | K7 | open |
 | [Under another launcher, ranks that all leave by `_exit(0)` hide a failure](all-ranks-vanish-with-0.md) | K8 | open |
 | [The job exits with 0 although a filter has failed, if the wrapper collects it with a bare `wait`](collected-filter-fails-unnoticed.md) | K9 | open |
@@ -68,7 +69,6 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A short pause of an agent hides a long stop of its rank](agents-pause-hides-a-long-stop.md) | K66 | open |
 | [A long cut of a fast path is survived while another path is congested](congestion-elsewhere-forgives-a-cut.md) | K66, K132 | open |
 | [A long one-way cut is survived if the victim's pings stop coming](sparse-pings-excuse-a-one-way-cut.md) | K66 | open |
-| [A job runs on after both processes of `srun` have been killed](killed-srun-leaves-the-job-running.md) |  | open |
 | [A loss during a start is told late if machine 0 has few descriptors](few-descriptors-hide-a-loss-in-the-start.md) | K71 | open |
 | [A one-way cut of 12.5 s is survived once datagrams have stopped passing](one-way-cut-now-survived-once-udp-stops.md) |  | open |
 | [Some recoveries take over 100 ms](recovery-over-100-ms.md) | K88, K89, K124, K125 | open |
@@ -226,6 +226,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A kept SIGUSR1 killed a program that was starting a child](kept-signal-kills-a-program-that-spawns.md) |  | fixed |
 | [A kept SIGUSR1 killed the next attempt if its handler came late](kept-sigusr1-kills-the-restart.md) |  | fixed |
 | [A job whose front was killed ran on beside its rerun](killed-fronts-job-runs-on-beside-the-next.md) |  | fixed |
+| [A job ran on after both processes of `srun` had been killed](killed-srun-leaves-the-job-running.md) |  | fixed |
 | [With `--label`, the rest of a broken line had no label](label-lost-after-a-broken-line.md) |  | fixed |
 | [In a job array, the last task's rerun waited for the steps of the other tasks](last-array-task-waits-for-its-siblings.md) |  | fixed |
 | [SIGTERM failed a job whose scripts had all exited with 0](late-sigterm-fails-finished-scripts.md) |  | fixed |
@@ -410,6 +411,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A frozen host woke and overwrote the result of a rerun, which exited with 0](woken-host-spoils-a-rerun.md) |  | fixed |
 | [A woken machine replaces the report of a rerun](woken-machine-replaces-a-reruns-report.md) |  | fixed |
 | [A rank of a frozen machine woke and replaced a newer checkpoint](woken-rank-writes-beside-the-new-attempt.md) | K18 | fixed |
+| [Without `--restarts`, a frozen host woke and wrote into the rerun's file](woken-rank-writes-into-a-rerun.md) |  | fixed |
 | [Ranks on other hosts ran in another folder, if the working directory's path had a link](workdir-through-symlink.md) |  | fixed |
 | [Below a wrapper, the time limit was taken for a crash](wrapped-job-restarts-after-its-time-limit.md) |  | fixed |
 | [A program that was killed below a wrapper was not restarted](wrapped-rank-killed-is-not-restarted.md) |  | fixed |

@@ -16,12 +16,14 @@ By reading, nobody holds the sign for a frozen host under `--join` either, nor f
 
 **Still open** where there is no lease, or nobody is left to keep its term.
 
-- Without `--restarts`, or with `--silence-limit off`, ranks must outlive a front that is only out of reach. From the folder that looks just like a front without power. No time makes a frozen rank harmless,
-  so the sign would have to stay for good after every power loss, and no job could be run again. No fix is possible that keeps both promises.
-- Under `--join`, one host freezes and all the others are killed within 3 s, or lose power. A pulse or a sign for every machine would cover that. But a machine that is given its line again could not tell its own old one
+- With `--silence-limit off` no pause is fatal, so no time makes a frozen rank harmless. The sign would have to stay for good after every power loss, and no job could be run again.
+  We once said so of all jobs without `--restarts`, [and were wrong](woken-rank-writes-into-a-rerun.md).
+- Without `--restarts`, ranks must outlive a front that is only out of reach, which looks just like one without power. They put up the sign within 6 s, and a rerun with other arguments may be quicker.
+- Under another launcher, the ranks are its processes, and it decides when to run the job again.
+- Under `--join --restarts`, one host freezes and all the others are killed within 3 s, or lose power. A pulse or a sign for every machine would cover that. But a machine that is given its line again could not tell its own old one
   from another job's, and would wait 35 s while the others give it up.
 - The pulse counts for 35 s even if the old job had a longer lease, and not for other arguments. Slurm kills sweepers with their batch scripts, so a longer wait would meet every requeued job, and any wait every job of a sweep.
 
-**Test.** In `tests/launch/restarts/test_reruns.py`, `test_the_host_is_frozen_and_the_fronts_host_loses_power` and `FrozenUnderJoin` pass. `test_the_same_without_restarts` is expected to fail.
+**Test.** In `tests/launch/restarts/test_reruns.py`, `test_the_host_is_frozen_and_the_fronts_host_loses_power` and `FrozenUnderJoin` pass. `test_the_same_without_a_silence_limit` is expected to fail.
 
 **Cost.** A job with `--restarts` over ssh or in an allocation has a hidden folder in its working directory, and one `ftruncate` a second. If its sweeper is killed, the same command then starts 35 s late, once.

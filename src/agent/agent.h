@@ -50,7 +50,7 @@ struct AgentSetup {
   std::function<void()> after_rank_gone;
   std::vector<Listing> whole_list;  // see MachineConfig
   AddressView as_seen_here = std::identity();
-  const std::atomic<Time>* lease_end = nullptr;  // with restarts; the keeper renews it
+  const std::atomic<Time>* lease_end = nullptr;  // if there is one; the launcher renews it
 };
 
 class Agent {

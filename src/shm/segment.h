@@ -127,7 +127,7 @@ struct AgentBoard {
 
   // Stored in every turn of the agent, for the ranks' watchdogs. Relaxed: it orders nothing.
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
-  std::atomic<Time> lease_end;  // likewise: when the ranks must be dead; zero without restarts
+  std::atomic<Time> lease_end;  // likewise: when the ranks must be dead; zero without a lease
   alignas(2 * kCacheLine) std::array<Published<InboxSpot>, kMostLanes> voided;
 
   bool is_stopped() const { return recovery_phase.load() % 2 == 1; }

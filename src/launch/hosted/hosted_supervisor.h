@@ -50,7 +50,8 @@ class HostedSupervisor {
   os::EventLoop& loop_;
   Agent agent_;
   StatusService status_service_;
-  LauncherWatch launcher_watch_{agent_.machine(), exit_guard_.launchers_process()};
+  LauncherWatch launcher_watch_{agent_.machine(), exit_guard_.launchers_process(),
+                                options_.job.silence_limit, self_ == 0};
   ShutdownWatch shutdown_watch_{agent_.machine(), loop_, options_.time_limit};
   Errands lines_to_say_;
   std::optional<std::string> report_trouble_;  // belongs to the errand while that runs

@@ -27,16 +27,21 @@ bool take_user_signal() {
 
 }  // namespace
 
-LauncherWatch::LauncherWatch(Machine& machine, pid_t launcher)
+LauncherWatch::LauncherWatch(Machine& machine, pid_t launcher, SilenceLimit limit,
+                             bool watches_srun)
     : machine_(machine),
       launcher_(launcher),
       birth_(os::birth_of(launcher)),
-      next_look_(launcher != 0 && os::is_launcher(launcher) ? Time{} : kNever) {}
+      is_launcher_known_(launcher != 0 && os::is_launcher(launcher)),
+      limit_(limit) {
+  if (watches_srun) srun_.emplace();
+}
 
 Time LauncherWatch::look() {
   const Time now = os::now();
   if (now < next_look_) return next_look_;
-  const bool is_gone = !os::is_still_running(launcher_, birth_);
+  const bool is_gone = (is_launcher_known_ && !os::is_still_running(launcher_, birth_)) ||
+                       (srun_ && srun_->has_srun_died(limit_, now));
   if (take_user_signal()) {
     user_signal_at_ = now;
   } else if (!is_gone && user_signal_at_ && now - *user_signal_at_ > kWaitForOtherCause) {

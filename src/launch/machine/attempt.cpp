@@ -31,10 +31,12 @@ std::optional<Fuse> make_fuse(Time lease_end) {
 }  // namespace
 
 JobFailure end_of_lease(const RunOptions& options, NodeId machine) {
-  return launchers_failure(
-      fmt::format("machine {} ({}) has lost touch with {}", machine, os::host_name(),
-                  options.has_front() ? "the job's front" : "the other machines"),
-      Blame::on_machine(machine));
+  const std::string what = options.restarts == 0
+                               ? "was stopped for more than " + options.job.silence_limit.text()
+                           : options.has_front() ? "has lost touch with the job's front"
+                                                 : "has lost touch with the other machines";
+  return launchers_failure(fmt::format("machine {} ({}) {}", machine, os::host_name(), what),
+                           Blame::on_machine(machine));
 }
 
 Attempt::Attempt(const RunOptions& options, AgentSetup setup, Console& console,

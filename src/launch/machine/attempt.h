@@ -26,7 +26,7 @@ class Attempt {
           os::EventLoop& loop, Time lease_end, Listener to_front);
 
   // After this time another attempt may begin, so no rank outlives it, whatever becomes of us. It
-  // is kNever without restarts.
+  // is kNever if there is no lease.
   void renew_lease(Time end);
 
   // For a failure that the front has told of, and for one that the keeper has found.

@@ -13,7 +13,7 @@
 #include "os/process_tree.h"
 #include "os/resource_limits.h"
 #include "os/signal_timer.h"
-#include "protocol/common/liveness.h"
+#include "protocol/job/lease.h"
 
 namespace sluice::launch {
 namespace {
@@ -87,6 +87,19 @@ void Fuse::become_fuse(int writer) const try {
   _exit(0);
 } catch (const std::exception&) {
   _exit(1);  // the stack above is the keeper's
+}
+
+OwnFuse::OwnFuse(Duration term)
+    : fuse_(os::now() + term), renewer_([this, term, end = end_.get_future()] {
+        while (end.wait_for(kPulseInterval) == std::future_status::timeout) {
+          fuse_.blow_at(os::now() + term);
+          fuse_.tie_descendants();
+        }
+      }) {}
+
+OwnFuse::~OwnFuse() {
+  end_.set_value();
+  renewer_.join();
 }
 
 }  // namespace sluice::launch

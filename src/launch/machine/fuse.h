@@ -7,7 +7,9 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <map>
+#include <thread>
 #include <vector>
 
 #include "base/types.h"
@@ -38,6 +40,20 @@ class Fuse {
   std::map<pid_t, os::FileDescriptor> tethers_;     // by owner
   std::vector<os::FileDescriptor> unused_tethers_;  // before Linux 5.6, none may be closed
   Time next_look_{};
+};
+
+// For a machine that has no keeper. It blows once this process has not run for `term`.
+class OwnFuse {
+ public:
+  explicit OwnFuse(Duration term);
+  ~OwnFuse();
+
+  const Fuse& fuse() const { return fuse_; }
+
+ private:
+  Fuse fuse_;
+  std::promise<void> end_;
+  std::thread renewer_;  // since the main thread may wait for long, as for what the ranks leave
 };
 
 }  // namespace sluice::launch

@@ -25,7 +25,10 @@ class FolderSign {
  public:
   // `task` is a word that tells the jobs of a sweep apart.
   FolderSign(std::string path, const std::string& job_id, std::string task)
-      : path_(std::move(path)), fronts_word_(".front-" + job_id + "."), task_(std::move(task)) {}
+      : path_(std::move(path)),
+        fronts_word_(".front-" + job_id + "."),
+        has_job_id_(!job_id.empty()),
+        task_(std::move(task)) {}
   ~FolderSign() { take_down(); }
 
   // A thread does the work, so that a hung file system holds these up for only a moment.
@@ -57,6 +60,7 @@ class FolderSign {
 
   const std::string path_;
   const std::string fronts_word_;  // in the name of that file
+  const bool has_job_id_;          // a machine of a `--join` has none before it has joined
   const std::string task_;
   std::shared_ptr<std::vector<std::atomic<bool>>> marks_;
   std::optional<std::promise<void>> end_;

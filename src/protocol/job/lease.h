@@ -19,6 +19,11 @@ constexpr Duration lease_term(SilenceLimit limit) {
   return limit.deadline() + std::chrono::seconds(10);
 }
 
+// Without restarts a job outlives its front, so a keeper that has lost touch renews its own lease.
+// A pause this long has failed the job. It is so short that a host which is cut off first, and
+// freezes before its agent gives up, is still done within the term that its front waits out.
+constexpr Duration own_lease_term(SilenceLimit limit) { return limit.chosen + 3 * kPulseInterval; }
+
 // For a keeper to kill its ranks once its lease has run out.
 inline constexpr Duration kLeaseSlack = std::chrono::seconds(5);
 

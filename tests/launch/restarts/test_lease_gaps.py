@@ -2,6 +2,7 @@
 # Each test runs by itself.
 
 import contextlib
+import os
 import signal
 import sys
 import time
@@ -12,8 +13,10 @@ import processes
 import ssh_hosts
 from harness import LaunchTest, subject, wait_until
 from job_test import SLUICE
+from open_bug import open_bug
 from restarts.test_kept_signals import CHECKPOINTS, JOB, checkpoints_after_restart
 from restarts.test_leases import WRITER, wait_for_restart, wait_for_writers
+from restarts.test_reruns import is_alive
 
 OVERLAP = "an old rank runs beside the new ones"
 LOST = "the signal is lost"
@@ -27,6 +30,14 @@ if os.environ["SLUICE_ATTEMPT"] == "0" and os.fork() == 0:
             print(0, file=log)
         time.sleep(0.1)
 print("ready 0", os.getpid(), os.getppid(), flush=True)
+time.sleep(1000)"""
+# It leaves the rank's group when it is told to.
+DESERTER = """import os, time
+if os.fork() == 0:
+    print("ready 0", os.getpid(), os.getppid(), flush=True)
+    while not os.path.exists("leave"):
+        time.sleep(0.01)
+    os.setsid()
 time.sleep(1000)"""
 
 
@@ -101,6 +112,17 @@ class OverSsh(ssh_hosts.SshTest):
                           'tether=${SLUICE_TETHER%%:*}; [ "$tether" ] && exec {tether}<&-; '
                           'sh -c "$1" & exec "$0" until never', subject(), WRITER)
         self.assert_no_writer_outlives_the_lease(run)
+
+    @open_bug("three-exceptions-to-the-lease", OVERLAP)
+    def test_a_group_that_is_made_as_the_host_freezes_does_not_outlive_the_lease(self):
+        run = self.spread("-n", 1, "--restarts", 1, "--spares", 2, sys.executable, "-c", DESERTER)
+        deserter, rank = run.wait_ready(1)[0]
+        processes.send_signal(set(self.processes_on(0)) - {deserter}, signal.SIGSTOP)
+        (self.directory / "leave").touch()
+        wait_until(lambda: os.getsid(deserter) == deserter, "the new group")
+        stop(deserter)
+        processes.wait_until(lambda: not is_alive(rank), 120, "the lease's end")
+        self.assertFalse(is_alive(deserter), OVERLAP)
 
     def check_a_daemon(self):
         run = self.spread("-n", 1, "--restarts", 1, "--spares", 2, sys.executable, "-c", DAEMON)

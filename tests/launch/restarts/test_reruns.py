@@ -12,6 +12,7 @@ from job_test import SLUICE
 from open_bug import open_bug
 
 JOB = ("-n", 1, "--restarts", 1, subject(), "until", "never")
+PLAIN_JOB = ("-n", 1, *JOB[4:])
 OVERLAP = "an old rank can run beside the new one"
 
 
@@ -80,9 +81,19 @@ class OverSsh(ssh_hosts.SshTest):
         (self.directory / "never").touch()
         self.assertEqual((self.runs[-1].code, list(self.directory.glob(".sluice*"))), (0, []))
 
-    @open_bug("rerun-meets-ranks-that-nobody-tells-of", OVERLAP)
     def test_the_same_without_restarts(self):
-        self.lose_front_beside_a_frozen_host(("-n", 1, subject(), "until", "never"))
+        self.lose_front_beside_a_frozen_host(PLAIN_JOB)
+
+    @open_bug("rerun-meets-ranks-that-nobody-tells-of", OVERLAP)
+    def test_the_same_without_a_silence_limit(self):
+        self.lose_front_beside_a_frozen_host(("--silence-limit", "off", *PLAIN_JOB))
+
+    def test_a_job_without_restarts_asks_for_a_rerun_only_when_a_frozen_rank_is_dead(self):
+        old = self.spread("-n", 2, *PLAIN_JOB[2:])
+        rank = old.wait_ready(2)[1][0]
+        self.freeze(1)
+        self.assertEqual(old.process.wait(120), 75, old.err)
+        self.assertFalse(is_alive(rank), OVERLAP)
 
     def test_the_same_line_starts_beside_a_sound_job_whose_front_is_on_another_host(self):
         old, _ = self.start_old_job()
@@ -151,8 +162,8 @@ class FrozenUnderJoin(ssh_hosts.HostsTest):
         self.kill_what_is_left()
         super().tearDown()
 
-    def rerun_after_freezing(self, host):
-        job = ("-n", 2, "--restarts", 1, "--grace", 0, subject(), "until", "never")
+    def rerun_after_freezing(self, host, restarts=1):
+        job = ("-n", 2, "--restarts", restarts, "--grace", 0, subject(), "until", "never")
         old = [self.start_node(each, 2, 7000, *job, host=network.address(0),
                                under=self.network.on(each)) for each in range(2)]
         ranks = [run.wait_ready(1)[each][0] for each, run in enumerate(old)]
@@ -170,6 +181,9 @@ class FrozenUnderJoin(ssh_hosts.HostsTest):
 
     def test_machine_1_is_frozen_and_the_other_is_interrupted(self):
         self.rerun_after_freezing(1)
+
+    def test_the_same_without_restarts(self):
+        self.rerun_after_freezing(1, restarts=0)
 
 
 class UnderJoin(LaunchTest):

@@ -7,7 +7,6 @@ import hosted
 import processes
 import slurm
 from harness import wait_until
-from open_bug import open_bug
 
 
 class DeadLauncher(hosted.Hosted, slurm.SlurmTest):
@@ -16,7 +15,6 @@ class DeadLauncher(hosted.Hosted, slurm.SlurmTest):
         wait_until(lambda: not self.processes(), "the job to end")
         super().tearDown()
 
-    @open_bug("killed-srun-leaves-the-job-running", "runs on")
     def test_a_job_ends_when_both_processes_of_srun_are_killed(self):
         self.job("ab", "until", "never").wait_ready(2)
         srun = [pid for pid, name in self.processes().items() if name == "srun"]

@@ -1,0 +1,32 @@
+// Tells whether srun has been killed, which the slurmstepd on this node does not act on.
+//
+// It knocks at srun's port without ever completing a call, since srun complains of an empty one.
+#pragma once
+
+#include <optional>
+
+#include "os/file_descriptor.h"
+#include "os/socket_address.h"
+#include "protocol/job/refusals.h"
+
+namespace sluice::launch {
+
+class SrunWatch {
+ public:
+  SrunWatch();  // outside a step of Slurm's it does nothing
+
+  // Call it once a second. Silence proves nothing, and nor does a port that was never open to us.
+  bool has_srun_died(SilenceLimit limit, Time now);
+
+ private:
+  void knock();
+  void read_answer(Time now);
+
+  std::optional<os::SocketAddress> address_;
+  os::FileDescriptor call_;
+  bool was_open_ = false;
+  Refusals refusals_;
+  Time next_knock_{};
+};
+
+}  // namespace sluice::launch
