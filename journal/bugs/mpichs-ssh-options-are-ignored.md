@@ -10,8 +10,11 @@
 Slurm sets `HYDRA_BOOTSTRAP=slurm` and the option `--external-launcher` by itself, and that option must not reach ssh. So a scheduler's name alone changes nothing, and with a program or
 another option it is refused. The flags `-launcher` and `-launcher-exec` were always refused as unknown.
 
+MPICH's eleven names for a range of ports now set the first and the last port (`cli/run/port_range.cpp`), and a range that is malformed or full starts nothing. Under MPICH's own launcher
+the two that begin with `MPIEXEC_` are left to it, since they may name just its one port.
+
 **Elsewhere.** We read Intel MPI's and Open MPI's lists of hosts too, so their variables for ssh are honoured likewise.
 
-**Test.** `test_other_mpis_variables_for_ssh_are_honoured` and its neighbours in `tests/launch/hosts/test_ssh.py`.
+**Test.** `test_other_mpis_variables_for_ssh_are_honoured` and its neighbours in `tests/launch/hosts/test_ssh.py`, and `launch.hydra_ports`.
 
 **Cost.** None.

@@ -127,6 +127,7 @@ struct RunOptions {
   std::string resolved_directory;      // the same without links, for a host that lacks that name
   std::uint32_t umask = 0;             // ours; it goes with the directory
   std::uint16_t first_port = 0;        // of the front and of each keeper's links; 0 for any
+  std::uint16_t last_port = UINT16_MAX;
   // The program is run again after a loss. It is off because a program without checkpoints would
   // start over. Turn it on for one that resumes by itself. See journal/launcher-restarts.md.
   std::int32_t restarts = 0;

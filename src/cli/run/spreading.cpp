@@ -6,6 +6,7 @@
 #include <cstring>
 #include <map>
 
+#include "cli/run/port_range.h"
 #include "cli/run/slurm.h"
 #include "launch/process/surroundings.h"
 #include "pmi/placement.h"
@@ -107,6 +108,7 @@ void Spreading::apply_to(RunOptions& options) const {
     options.starter = StarterKind::kSrun;
     options.job.shape.nodes = machines;
     note_folder_and_umask(options);
+    apply_port_range(options, true);
     if (options.first_port == 0) options.first_port = first_slurm_port();
   }
   if (!options.has_front() && options.restarts > 0) options.starter = StarterKind::kFork;
@@ -120,6 +122,7 @@ void Spreading::use_hosts(RunOptions& options) const {
 
   place_ranks(options, used, counts);
   options.starter = StarterKind::kSsh;
+  apply_port_range(options, true);
   options.hosts.insert(options.hosts.end(), spare_hosts_.begin(), spare_hosts_.end());
   note_folder_and_umask(options);
   for (char** entry = environ; *entry != nullptr; ++entry) {

@@ -15,8 +15,8 @@ namespace {
 // All that a machine needs.
 auto fields_of(RunOptions& all) {
   return std::tie(all.job, all.job_name, all.job_id, all.library, all.applications, all.environment,
-                  all.report_path, all.interface, all.first_port, all.grace, all.linger,
-                  all.time_limit, all.no_mpi, all.label, all.starter, all.directory,
+                  all.report_path, all.interface, all.first_port, all.last_port, all.grace,
+                  all.linger, all.time_limit, all.no_mpi, all.label, all.starter, all.directory,
                   all.resolved_directory, all.umask, all.inherited, all.restarts, all.metrics,
                   all.on_deadlock, all.bind_to, all.cores_per_rank, all.report_bindings,
                   all.join_timeout, all.rank_order);

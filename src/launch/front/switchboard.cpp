@@ -25,7 +25,7 @@ FrontDoor::FrontDoor(const RunOptions& options)
     return;
   }
   listener = listen_from(options.is_step_on_own_node() ? loopback_address() : every_interface(),
-                         options.first_port, options.metrics_port());
+                         options.first_port, options.metrics_port(), options.last_port);
   invitation.port = port_of(local_address(listener.get()));
   invitation.patience_ns =
       std::min(options.job.silence_limit.with_slack(), options.start_timeout()).count();

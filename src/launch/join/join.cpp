@@ -65,10 +65,12 @@ os::SocketAddress default_link_address(const Applicant& applicant) {
 
 // Ports next to the join's are the ones that a firewall is likely to let through.
 os::FileDescriptor listen_for_links(const Applicant& applicant, const os::SocketAddress& address) {
-  const std::uint16_t join_port = applicant.options.join->port;
-  if (applicant.options.join->is_by_invitation) return listen_on(address);
+  const RunOptions& options = applicant.options;
+  const std::uint16_t join_port = options.join->port;
+  if (options.join->is_by_invitation)
+    return listen_from(address, options.first_port, options.metrics_port(), options.last_port);
   try {
-    return listen_from(address, join_port + 1, applicant.options.metrics_port());
+    return listen_from(address, join_port + 1, options.metrics_port(), options.last_port);
   } catch (const std::system_error& error) {
     throw LaunchError(
         fmt::format("cannot listen on a port above {}: {}; give --join another address", join_port,

@@ -131,15 +131,17 @@ os::FileDescriptor listen_on(const os::SocketAddress& address) {
 }
 
 os::FileDescriptor listen_from(const os::SocketAddress& address, std::uint16_t port,
-                               std::uint16_t reserved) {
-  for (;; ++port) {
-    if (port != 0 && port == reserved) continue;
+                               std::uint16_t reserved, std::uint16_t last) {
+  for (int next = port; next <= last; ++next) {
+    if (next != 0 && next == reserved) continue;
     try {
-      return listen_on(with_port(address, port));
+      return listen_on(with_port(address, next));
     } catch (const std::system_error& error) {
-      if (error.code() != std::errc::address_in_use || port == 0 || port == UINT16_MAX) throw;
+      if (error.code() != std::errc::address_in_use || next == 0) throw;
     }
   }
+  throw std::system_error(EADDRINUSE, std::generic_category(),
+                          "no port up to " + std::to_string(last) + " is free");
 }
 
 os::FileDescriptor start_connecting(const os::SocketAddress& address) {

@@ -36,9 +36,9 @@ void probe_when_silent(const os::FileDescriptor& socket, int probes);
 
 // These throw std::system_error.
 os::FileDescriptor listen_on(const os::SocketAddress& address);
-// At the first free port from that one on, or at any for 0. It leaves `reserved` free.
+// At the first free port from that one to `last`, or at any for 0. It leaves `reserved` free.
 os::FileDescriptor listen_from(const os::SocketAddress& address, std::uint16_t port,
-                               std::uint16_t reserved);
+                               std::uint16_t reserved, std::uint16_t last = UINT16_MAX);
 os::FileDescriptor start_connecting(const os::SocketAddress& address);
 os::SocketAddress local_address(int socket);
 

@@ -80,22 +80,41 @@ class Starting(ssh_hosts.SshTest):
         (self.directory / "stop").touch()
         self.assert_sums([run], 3)
 
+    def test_links_keep_to_mpichs_range_of_ports(self):
+        run = self.spread("-n", 3, subject(), "until", "stop", env={"MPIEXEC_PORT_RANGE": "7100:7109"})
+        run.wait_ready(3)
+        self.assertIn(":7100 ", network.run("ss", "-Hltn"))
+        self.assertIn(f"{B}:7100 ", network.run(*self.network.on(1), "ss", "-Hltn"))
+        (self.directory / "stop").touch()
+        self.assert_sums([run], 3)
+
+    def test_a_range_of_ports_that_is_malformed_or_full_starts_nothing(self):
+        for ports in "7100", "7109:7100", "0:9", "1:70000":
+            run = self.spread("-n", 3, "touch", "ran", env={"MPICH_PORT_RANGE": ports})
+            self.assert_refused(run, "MPICH_PORT_RANGE")
+        run = self.start("-n", 2, "--hosts", f"localhost,{A}", "touch", "ran",
+                         env={"MPICH_PORT_RANGE": "7100:7100"})
+        self.assert_fatal(run, "no port up to 7100", code=1)
+        self.assertFalse((self.directory / "ran").exists())
+
     def test_other_mpis_variables_for_ssh_are_honoured(self):
         """The options lead to another host than the one that is named."""
         elsewhere = f"-o HostName={C}"
         (script := self.directory / "login").write_text(f'#!/bin/sh\nexec ssh {elsewhere} "$@"\n')
         script.chmod(0o755)
-        for variables, host in (({"HYDRA_LAUNCHER_EXTRA_ARGS": elsewhere}, "2"),
-                                ({"HYDRA_LAUNCHER": "rsh", "HYDRA_LAUNCHER_EXEC": str(script)}, "2"),
-                                ({"I_MPI_HYDRA_BOOTSTRAP_EXEC_EXTRA_ARGS": elsewhere}, "2"),
-                                ({"OMPI_MCA_plm_rsh_args": elsewhere}, "2"),
-                                ({"HYDRA_LAUNCHER_EXTRA_ARGS": elsewhere, "SLUICE_SSH": "ssh"}, "0"),
-                                ({"HYDRA_BOOTSTRAP": "slurm", "HYDRA_LAUNCHER_EXTRA_ARGS": "--external-launcher"}, "0")):
+        for variables, host in (
+            ({"HYDRA_LAUNCHER_EXTRA_ARGS": elsewhere}, "2"),
+            ({"HYDRA_LAUNCHER": "rsh", "HYDRA_LAUNCHER_EXEC": str(script)}, "2"),
+            ({"I_MPI_HYDRA_BOOTSTRAP_EXEC_EXTRA_ARGS": elsewhere}, "2"),
+            ({"OMPI_MCA_plm_rsh_args": elsewhere}, "2"),
+            ({"HYDRA_LAUNCHER_EXTRA_ARGS": elsewhere, "SLUICE_SSH": "ssh"}, "0"),
+            ({"HYDRA_BOOTSTRAP": "slurm", "HYDRA_LAUNCHER_EXTRA_ARGS": "--external-launcher"}, "0"),
+        ):
             self.assert_placed(self.mpiexec("-hosts", A, env=variables), host)
 
     def test_other_mpis_ways_to_log_in_that_we_lack_are_refused(self):
         for variables in ({"HYDRA_LAUNCHER": "fork"}, {"OMPI_MCA_plm_rsh_agent": "ssh : rsh"},
-                          {"HYDRA_BOOTSTRAP": "slurm", "HYDRA_LAUNCHER_EXTRA_ARGS": "--container=image"}):
+                          {"HYDRA_BOOTSTRAP": "slurm", "HYDRA_LAUNCHER_EXTRA_ARGS": "--uid=x"}):
             self.assert_refused(self.mpiexec("-hosts", A, env=variables), "SLUICE_SSH")
 
 
