@@ -81,7 +81,8 @@ class Starting(ssh_hosts.SshTest):
         self.assert_sums([run], 3)
 
     def test_links_keep_to_mpichs_range_of_ports(self):
-        run = self.spread("-n", 3, subject(), "until", "stop", env={"MPIEXEC_PORT_RANGE": "7100:7109"})
+        run = self.spread("-n", 3, subject(), "until", "stop",
+                          env={"MPIEXEC_PORT_RANGE": "7100:7109"})
         run.wait_ready(3)
         self.assertIn(":7100 ", network.run("ss", "-Hltn"))
         self.assertIn(f"{B}:7100 ", network.run(*self.network.on(1), "ss", "-Hltn"))
