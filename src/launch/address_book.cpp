@@ -15,11 +15,19 @@ void AddressExcerpt::copy_into(AgentSetup& setup) const {
   }
 }
 
-void AddressBook::add(const std::string& host_name, const std::string& boot_id,
+void AddressBook::add(const std::string& host_name, const HostCores& cores,
                       const os::SocketAddress& address) {
   listings_.push_back({static_cast<NodeId>(listings_.size()), host_name, address.pack()});
-  boot_ids_.push_back(boot_id);
-  ++nodes_by_boot_[boot_id];
+  cores_.push_back(cores);
+  ++nodes_by_boot_[cores.boot_id][cores];
+}
+
+std::int32_t AddressBook::count_nodes_on(const HostCores& cores) const {
+  std::int32_t count = 0;
+  for (const auto& [others, nodes] : nodes_by_boot_.at(cores.boot_id)) {
+    if (others.overlaps(cores)) count += nodes;
+  }
+  return count;
 }
 
 AddressExcerpt AddressBook::excerpt_for(NodeId node) const {
@@ -30,7 +38,7 @@ AddressExcerpt AddressBook::excerpt_for(NodeId node) const {
     for (const NodeId contact : contacts_.of(node)) put_listing(bytes, listings_.at(contact));
   }
   return {{reinterpret_cast<const char*>(bytes.data()), bytes.size()},
-          nodes_by_boot_.at(boot_ids_.at(node))};
+          count_nodes_on(cores_.at(node))};
 }
 
 }  // namespace sluice::launch

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "agent/agent.h"
+#include "launch/host_cores.h"
 #include "protocol/agent/first_contacts.h"
 
 namespace sluice::launch {
@@ -23,17 +24,18 @@ class AddressBook {
  public:
   explicit AddressBook(const JobSettings& job) : contacts_(job), deputy_(deputy_of(job)) {}
 
-  // In the order of the machines. Those with the same boot id share their cores.
-  void add(const std::string& host_name, const std::string& boot_id,
-           const os::SocketAddress& address);
+  // In the order of the machines.
+  void add(const std::string& host_name, const HostCores& cores, const os::SocketAddress& address);
   AddressExcerpt excerpt_for(NodeId node) const;
 
  private:
+  std::int32_t count_nodes_on(const HostCores& cores) const;
+
   FirstContacts contacts_;
   NodeId deputy_;
   std::vector<Listing> listings_;
-  std::vector<std::string> boot_ids_;
-  std::map<std::string, std::int32_t> nodes_by_boot_;
+  std::vector<HostCores> cores_;
+  std::map<std::string, std::map<HostCores, std::int32_t>> nodes_by_boot_;
 };
 
 }  // namespace sluice::launch

@@ -69,11 +69,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Invitation, build, secret, keepe
 
 struct Whereabouts {
   std::string host_name;
-  std::string boot_id;
+  HostCores cores;
   std::string network;
   std::string link_address;  // a packed os::SocketAddress; loopback is the front's host
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Whereabouts, host_name, boot_id, network, link_address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Whereabouts, host_name, cores, network, link_address)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LostMachine, attempt, machine, host)
 

@@ -135,7 +135,7 @@ Time Front::end_of_open_lease(KeeperId keeper) const {
 void Front::tell_of_slow_start() {
   std::vector<NodeId> awaited;
   for (KeeperId keeper = 0; keeper < options_.keepers(); ++keeper) {
-    if (whereabouts_[keeper].boot_id.empty()) awaited.push_back(keeper);
+    if (whereabouts_[keeper].cores.boot_id.empty()) awaited.push_back(keeper);
   }
   if (awaited.empty()) return;
   const bool is_queued =
@@ -279,7 +279,7 @@ void Front::begin_attempt() {
   AddressBook book(options_.job);
   for (const KeeperId keeper : coordinator_.roster()) {
     const Whereabouts& where = whereabouts_[keeper];
-    book.add(host_of(keeper), where.boot_id, os::SocketAddress::unpack(where.link_address));
+    book.add(host_of(keeper), where.cores, os::SocketAddress::unpack(where.link_address));
   }
   for (const KeeperId keeper : coordinator_.roster()) {
     orders.addresses = book.excerpt_for(orders.machine);

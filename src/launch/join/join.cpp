@@ -97,7 +97,7 @@ Applicant::Applicant(const RunOptions& options)
                   .node = options.join->self,
                   .attempt = random_bytes(16),
                   .host_name = os::host_name(),
-                  .boot_id = boot_id()} {
+                  .cores = HostCores::of_this_process()} {
   const os::SocketAddress likeliest =
       address_in_numbers(options.join->host).value_or(any_interface(AF_INET));
   meet_at(with_port(explicit_loopback(*options.join).value_or(likeliest), options.join->port));

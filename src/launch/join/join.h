@@ -24,14 +24,14 @@ struct Application {
   NodeId node = 0;
   std::string attempt;  // random; tells a process that calls again from another with its node id
   std::string host_name;
-  std::string boot_id;    // the same for machines that share their cores
+  HostCores cores;
   std::string link_host;  // empty: the address that this message comes from
   std::uint16_t link_port = 0;
   std::string seated_by;  // the attempt of a machine 0 whose job may have begun with this guest
 };
 // A field may be missing, so that another version is understood well enough to be refused.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Application, terms, commands, node, attempt,
-                                                host_name, boot_id, link_host, link_port, seated_by)
+                                                host_name, cores, link_host, link_port, seated_by)
 
 // A guest's first message, which proves the key and must be short. It has only the version's term.
 inline Application introduction_of(const Application& whole) {

@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, keeper, reaches, card, ticket, orig
 
 namespace launch {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, host_name, boot_id, door_host, door_port, link_host,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Card, host_name, cores, door_host, door_port, link_host,
                                    link_port, input_digest)
 
 namespace {
@@ -50,7 +50,7 @@ PeerNetwork::PeerNetwork(const RunOptions& options, const std::string& input_dig
       on_status_(std::move(on_status)),
       applicant_(options),
       card_{.host_name = os::host_name(),
-            .boot_id = boot_id(),
+            .cores = HostCores::of_this_process(),
             .door_host = host_of(loopback_address()),
             .input_digest = input_digest},
       first_keepers_name_(options.join->host, options.join->port) {
@@ -120,7 +120,7 @@ AgentSetup PeerNetwork::take_place(NodeId machine) {
     const Card card = Card::read(plan.cards.at(keeper));
     setup.addresses.push_back(link_address_of(card));
     setup.host_names.push_back(card.host_name);
-    if (card.boot_id == card_.boot_id) ++setup.nodes_on_host;
+    if (card.cores.overlaps(card_.cores)) ++setup.nodes_on_host;
   }
   show_card();
   return setup;

@@ -12,7 +12,7 @@ namespace sluice::launch {
 // A keeper's card, as JSON. The hosts are in numbers, and loopback is keeper 0's host.
 struct Card {
   std::string host_name;
-  std::string boot_id;
+  HostCores cores;
   std::string door_host;
   std::uint16_t door_port = 0;
   std::string link_host;

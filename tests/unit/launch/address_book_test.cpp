@@ -19,7 +19,7 @@ os::SocketAddress address_of(NodeId node) {
 AgentSetup setup_of(NodeId self) {
   AddressBook book(kJob);
   for (NodeId node = 0; node < kJob.shape.nodes; ++node) {
-    book.add(fmt::format("host{}", node), std::to_string(node / 4), address_of(node));
+    book.add(fmt::format("host{}", node), {std::to_string(node / 4), {1}}, address_of(node));
   }
   AgentSetup setup{.job = kJob, .self = self};
   book.excerpt_for(self).copy_into(setup);
@@ -45,6 +45,17 @@ TEST(AddressBook, AMachineIsToldOfLittleMoreThanItsRowAndColumn) {
   EXPECT_LE(count_known(setup), 200 + 2 * (kJob.tree_radix + 1));
   EXPECT_EQ(setup.nodes_on_host, 4);
   EXPECT_TRUE(setup.whole_list.empty());
+}
+
+TEST(AddressBook, MachinesOfOneHostCompeteOnlyIfTheirCoresOverlap) {
+  const JobSettings job{.shape = {5, 5}};
+  const std::vector<HostCores> cores{
+      {"a", {0x0f}}, {"a", {0xf0}}, {"a", {0x80, 1}}, {"a", {0, 1}}, {"b", {0xff}}};
+  AddressBook book(job);
+  for (NodeId node = 0; node < 5; ++node) book.add("host", cores[node], address_of(node));
+  std::vector<int> counts(5);
+  for (NodeId node = 0; node < 5; ++node) counts[node] = book.excerpt_for(node).nodes_on_host;
+  EXPECT_EQ(counts, (std::vector{1, 2, 3, 2, 1}));
 }
 
 TEST(AddressBook, ThoseThatMayWriteTheReportAreToldOfAll) {
