@@ -20,7 +20,8 @@ target_compile_definitions(bench_common PUBLIC OMPI_SKIP_MPICXX MPICH_SKIP_MPICX
 target_link_libraries(bench_common PUBLIC ${mpi_library} fmt::fmt-header-only CLI11::CLI11
                                           nlohmann_json::nlohmann_json)
 
-foreach(program file_speed gpu_halo growth main_job micro receive_orders stopwatch survey window_speed)
+foreach(program file_speed gpu_halo growth main_job micro receive_orders stopwatch survey wave
+                window_speed)
   file(GLOB sources CONFIGURE_DEPENDS ${program}/*.cpp)
   add_library(${program}_objects OBJECT ${sources})
   target_link_libraries(${program}_objects PUBLIC bench_common)
@@ -28,6 +29,9 @@ foreach(program file_speed gpu_halo growth main_job micro receive_orders stopwat
   target_link_libraries(${program} PRIVATE ${program}_objects)
 endforeach()
 
+find_package(OpenMP QUIET COMPONENTS CXX)
+target_link_libraries(wave_objects PUBLIC $<TARGET_NAME_IF_EXISTS:OpenMP::OpenMP_CXX>)
+target_compile_options(wave_objects PRIVATE -O3 -Wno-unknown-pragmas)
 target_link_libraries(gpu_halo PRIVATE ${CMAKE_DL_LIBS})
 
 add_executable(alltoall racks/alltoall.cpp)

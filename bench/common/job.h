@@ -6,6 +6,7 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <vector>
 
 namespace bench {
 
@@ -30,6 +31,19 @@ inline std::size_t bytes_received(const MPI_Status& status) {
   int count = 0;
   MPI_Get_count(&status, MPI_BYTE, &count);
   return static_cast<std::size_t>(count);
+}
+
+// Not MPI_Dims_create, whose answer differs between libraries.
+inline int grid_width(int ranks) {
+  int width = 1;
+  for (int candidate = 2; candidate * candidate <= ranks; ++candidate) {
+    if (ranks % candidate == 0) width = candidate;
+  }
+  return width;
+}
+
+inline double percentile(const std::vector<double>& sorted, int percent) {
+  return sorted[(sorted.size() * percent + 99) / 100 - 1];
 }
 
 // Ends the whole job with a non-zero exit status.

@@ -35,6 +35,12 @@ class Case:
     provider: str | None = None  # Sluice reads large messages with this one of libfabric's
     busy_host: bool = False  # a busy loop runs on each of its cores
     has_floor: bool = False  # bench/floor can run it
+    # The first nodes have so many ranks, each with a core of its own. Each further node has one
+    # rank, and they all share the other cores.
+    homes: tuple[int, ...] = ()
+    threads: int = 1  # of each rank, with a core each
+    loss: float = 0  # the share of packets that the network drops
+    pause: float = 0  # Sluice's first relay is stopped for so many seconds
 
     @property
     def shape(self):
@@ -42,7 +48,11 @@ class Case:
         cores = f" on {self.cores} cores" if self.cores else ""
         path = f", by libfabric's `{self.provider}`" if self.provider else ""
         busy = ", beside a busy loop on each" if self.busy_host else ""
-        return f"{self.ranks} ranks {nodes}{cores}{path}{busy}"
+        if self.homes:
+            return f"from {self.nodes - len(self.homes)} machines"
+        threads = f" of {self.threads} threads" if self.threads > 1 else ""
+        loss = f", with {self.loss:.1%} loss" if self.loss else ""
+        return f"{self.ranks} ranks{threads} {nodes}{cores}{path}{busy}{loss}"
 
 
 def throughput(title, target):
@@ -107,6 +117,7 @@ INTAKE = "main_job --warmup 10 --steps 150 --collectors 1 --busy-factor 1"
 FAR_INTAKE = INTAKE + " --burst 420 --quiet-ranks {per_node}"
 MIXED_INTAKE = INTAKE + " --burst 332"
 DEFAULT_JOB = "main_job --warmup 20 --steps 1000"
+HALO_AND_SUM = f"{LIGHT_JOB} --burst 0"
 
 
 def on_four_nodes(name: str, title: str, command: str, target: float) -> Case:
@@ -117,6 +128,69 @@ def on_four_nodes(name: str, title: str, command: str, target: float) -> Case:
 def with_halos(name: str, kibibytes: int, steps: int, target: float) -> Case:
     return on_four_nodes(name, f"light main job with halos of {kibibytes:,} KiB",
                          f"{LIGHT_JOB} --steps {steps} --halo {kibibytes}K", target)
+
+
+def intake(senders: int, name: str, title: str, options: str = "", target: float | None = 2,
+           homes: tuple[int, ...] = (8,)) -> Case:
+    """The users' shape: a step is one burst of 83 MB, from many machines."""
+    command = (f"main_job --home-ranks {sum(homes)} --collectors 1 --volume 79M --busy-factor 1 "
+               f"--compute 0 --halo 0 --late-every 0 --warmup 5 --steps 100 --seconds 2 {options}")
+    return Case(f"intake-{senders}-{name}", sum(homes) + senders, len(homes) + senders,
+                command.strip(), (throughput(title, target),), homes=homes)
+
+
+def intake_of_size(size: str, options: str = "", target: float = 1.5) -> Case:
+    return intake(64, size.lower(), f"results of {size}", f"--sizes equal --result {size} {options}",
+                  target)
+
+
+INTAKE_CASES = (
+    intake_of_size("200", "--volume 8M"),
+    intake_of_size("2K", "--volume 40M"),
+    intake_of_size("8K", target=2),
+    *map(intake_of_size, ("32K", "64K", "65544", "100K", "256K", "1M")),
+    intake(255, "8k", "results of 8K", "--sizes equal"),
+    intake(511, "8k", "results of 8K", "--sizes equal", target=None),
+    intake(64, "tail", "results of which a few are long", "--sizes tail"),
+    intake(255, "tail", "results of which a few are long", "--sizes tail"),
+    intake(64, "wide", "results of 200 B to 1 MiB", "--sizes wide"),
+    intake(64, "busy", "two senders with half of the results", "--volume 40M --busy-factor 32"),
+    intake(64, "probe", "a probe before each receive", "--probe"),
+    intake(64, "window", "a window of 64 receives", "--window 64"),
+    intake(64, "by-rank", "receives by rank", "--order rank --volume 48M"),
+    intake(64, "compute", "neighbours that compute", "--home-compute 6000000", target=1.1),
+    intake(64, "two", "two collectors on one machine", "--collectors 2 --skew 1"),
+    intake(64, "four", "four collectors on two machines", "--collectors 4", homes=(4, 4)),
+    replace(intake(64, "paused", "", "--progress --steps 1000 --seconds 3"), pause=0.5,
+            rows=(Row("longest step, with a relay paused for 500 ms", "step_max_ms", "ms"),)),
+)
+
+
+def stencils(nodes: int) -> tuple[Case, ...]:
+    jobs = {"main": ("main job", DEFAULT_JOB),
+            "light": ("light main job", f"{LIGHT_JOB} --steps 2000"),
+            "4k": ("4 KiB halos and a sum", f"{HALO_AND_SUM} --steps 5000 --halo 4K"),
+            "256k": ("256 KiB halos and a sum", f"{HALO_AND_SUM} --steps 1000 --halo 256K"),
+            "wave-32": ("wave solver, 32³ cells a rank", "wave --edge 32 --steps 3000"),
+            "wave-64": ("wave solver, 64³ cells a rank", "wave --edge 64 --steps 600 --overlap")}
+    return tuple(Case(f"stencil-{nodes}-{name}", 16, nodes, command, (throughput(title, 1.1),),
+                      cores=16) for name, (title, command) in jobs.items())
+
+
+def with_loss(name: str, loss: float, target: float | None) -> tuple[Case, ...]:
+    step = f"{HALO_AND_SUM} --compute 100000 --steps 4000 --seconds 3"
+    return tuple(Case(f"loss-{name}{suffix}", 16, nodes, f"{step} --halo {halo}",
+                      (throughput(f"halos of {halo} and a sum", aim),), cores=16, loss=loss)
+                 for suffix, nodes, halo, aim in (("", 4, "16K", target), ("-128k", 4, "128K", None),
+                                                  ("-16-nodes", 16, "16K", None)))
+
+
+STENCIL_CASES = (
+    *stencils(2), *stencils(4), *stencils(16),
+    Case("stencil-threads", 4, 4, "wave --edge 64 --steps 1500", (throughput("wave solver", 1),),
+         cores=16, threads=4),
+    *with_loss("0.1", 0.001, 1.4), *with_loss("1", 0.01, 3),
+)
 
 
 def libfabric_cases(name, provider):
@@ -144,6 +218,8 @@ CASES = (
     with_halos("large-halos", 1024, steps=300, target=1.1),
     replace(on_four_nodes("busy-defaults", "main job", DEFAULT_JOB, 1), busy_host=True),
     replace(with_halos("busy-light", 16, steps=3000, target=1), busy_host=True),
+    *INTAKE_CASES,
+    *STENCIL_CASES,
     Case("solver-16", 16, 2, "micro solver", SOLVER, cores=16),
     Case("solver-32", 32, 4, "micro solver", SOLVER, cores=32),
     Case("overflow", 512, 64, FLOOD, OVERFLOW,

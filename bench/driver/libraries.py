@@ -6,6 +6,7 @@ import shlex
 import shutil
 import subprocess
 from dataclasses import dataclass, field
+from itertools import islice
 from pathlib import Path
 
 from cases import Case
@@ -23,7 +24,15 @@ def cores_of(case):
 def lack_of_cores(case):
     if case.cores and case.cores > CORES:
         return f"the case needs {case.cores} cores, and there are {CORES}"
+    if sum(case.homes) >= CORES:
+        return f"the case needs more than {sum(case.homes)} cores, and there are {CORES}"
     return None
+
+
+def share_out(case: Case, widths: list[int]) -> str:
+    """Consecutive sets of cores, and one with the rest, as on-own-core takes them."""
+    cores = iter(cores_of(case))
+    return "/".join([*(listed(islice(cores, width)) for width in widths), listed(cores)])
 
 
 def listed(numbers):
@@ -36,6 +45,8 @@ def hosts(case):
 
 def confined(case, arguments):
     network = [str(BENCH / "driver/in-own-network")] if case.nodes > 1 else []
+    if case.loss:
+        network += ["--loss", str(round(case.loss * 1e6))]
     cores = ["taskset", "-c", listed(cores_of(case))] if case.cores else []
     return [*network, *cores, *arguments]
 
@@ -47,6 +58,7 @@ class Launch:
     arguments: list[str]
     environment: dict[str, str] = field(default_factory=dict)
     may_hang_at_exit: bool = False  # then it is stopped once it has printed its checked figures
+    pause: tuple[int, float] | None = None  # a rank whose agent is stopped, and for how long
 
     def __str__(self):
         settings = [f"{name}={value}" for name, value in self.environment.items()]
@@ -55,7 +67,7 @@ class Launch:
 
 class Sluice:
     is_peer = False
-    targets = ("sluice", "main_job", "micro")
+    targets = ("sluice", "main_job", "micro", "wave")
 
     def __init__(self, name, build=BUILD, options="", command=None):
         self.name = name
@@ -77,13 +89,23 @@ class Sluice:
 
     def launches(self, case):
         nodes = f"--local-nodes {case.nodes}" if case.nodes > 1 else ""
+        if case.homes:
+            slots = [*case.homes, *[1] * (case.nodes - len(case.homes))]
+            nodes = (f"--hosts {listed(f'node{n}:{count}' for n, count in enumerate(slots))} "
+                     f"SLUICE_SSH={BENCH}/driver/on-cores-of-node "
+                     f"CORES_OF_NODES={share_out(case, list(case.homes))}")
+        if case.threads > 1:
+            nodes += f" --cores-per-rank {case.threads} OMP_NUM_THREADS={case.threads}"
         bulk = f"--bulk libfabric:{case.provider}" if case.provider else ""
         words = shlex.split(f"-n {case.ranks} {nodes} {bulk} {self.options}")  # the last wins
         options = [word for word in words if not re.match(r"[A-Z_0-9]+=", word)]
         environment = dict(word.split("=", 1) for word in words if word not in options)
         command = program(BUILD / "bench", case, self.command)
         sluice = str(self.build_folder / "bin/sluice")
-        return [Launch(confined(case, [sluice, "run", *options, *command]), environment)]
+        # Machine 1 is in the collector's row of the grid.
+        pause = (case.homes[0], case.pause) if case.pause else None
+        return [Launch(confined(case, [sluice, "run", *options, *command]), environment,
+                       pause=pause)]
 
 
 class Floor(Sluice):
@@ -129,29 +151,35 @@ class Peer:
                      "-DCMAKE_BUILD_TYPE=Release", f"-DCMAKE_CXX_COMPILER={self.tool('mpicxx')}"]
         if self.prefix:
             configure.append(f"-DCMAKE_BUILD_RPATH={self.prefix / 'lib'}")
-        make = ["cmake", "--build", self.build_folder, "--target", "main_job", "micro"]
+        make = ["cmake", "--build", self.build_folder, "--target", "main_job", "micro", "wave"]
         same_compiler = os.environ | {"MPICH_CXX": "g++", "OMPI_CXX": "g++"}
         for command in (configure, make):
             subprocess.run(command, check=True, stdout=subprocess.PIPE, env=same_compiler)
 
     def why_not(self, case):
+        if case.pause:
+            return "it has no relays"
         return lack_of_cores(case) if self.installed() else "it is not installed"
 
     def settings(self, case):
         raise NotImplementedError
 
     def command(self, case: Case) -> list[str]:
-        return program(self.build_folder, case)
+        return program(self.build_folder, case) + (["--nap"] if case.homes else [])
 
     def launches(self, case):
         command = self.command(case)
         cores = cores_of(case)
-        own_core = [str(BENCH / "driver/on-own-core"), listed(cores)]
+        widths = [1] * sum(case.homes) or [case.threads] * case.ranks
+        own_core = [str(BENCH / "driver/on-own-core"), share_out(case, widths)]
         bindings = [own_core, []] if case.ranks <= len(cores) else [[]]
+        if case.homes:
+            bindings = [own_core]
+        threads = {"OMP_NUM_THREADS": str(case.threads)} if case.threads > 1 else {}
         return [
             Launch(confined(case, [self.tool("mpiexec"), "-n", str(case.ranks), *options.split(),
                                    "--bind-to", "none", *binding, *command]),
-                   environment, self.may_hang_at_exit)
+                   environment | threads, self.may_hang_at_exit)
             for options, environment in self.settings(case)
             for binding in bindings
         ]
@@ -175,6 +203,9 @@ class OpenMpi(Peer):
             local = f"{common} {self.shared_memory},self"
             return [(local, {}), (f"{local} {eager}", {})]
         all_tcp = (f"{common} tcp,self", {})
+        if case.homes:  # next to nothing is sent within a node
+            spins = f"{common} tcp,self --mca mpi_yield_when_idle 0"
+            return [(f"{spins} {eager_tcp}", {}), (spins, {})]
         if case.ranks == case.nodes:
             return [(f"{common} tcp,self {eager_tcp}", {}), all_tcp]
         # It cannot tell that these nodes share cores, so it has to be told to yield.
@@ -199,7 +230,7 @@ class Mpich(Peer):
     may_hang_at_exit = True  # over TCP, 4.0.2 often never returns from MPI_Finalize
 
     def why_not(self, case):
-        if case.ranks > CORES:
+        if case.ranks > CORES and not case.homes:
             return f"it spins, so it needs a core for each rank, and there are {CORES}"
         return super().why_not(case)
 
@@ -208,7 +239,7 @@ class Mpich(Peer):
         if case.nodes > 1:
             interface = {"UCX_NET_DEVICES": "lo"}
             transports = [("", interface | {"UCX_TLS": "tcp,self", "MPIR_CVAR_NOLOCAL": "1"})]
-            if case.ranks > case.nodes:
+            if case.ranks > case.nodes and not case.homes:
                 nodes = f"-launcher ssh -launcher-exec {FAKE_SSH} -iface lo -hosts {hosts(case)}"
                 transports.insert(0, (nodes, interface | {"UCX_TLS": "sysv,tcp,self"}))
         no_rendezvous = {"UCX_RNDV_THRESH": "inf"}

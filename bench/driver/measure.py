@@ -47,7 +47,8 @@ class Outcome:
     stolen_cores: float = 0  # on average, by the host of a virtual machine
 
     def digests_agree(self):
-        answers = {(run.get("seed"), run.get("digest"))
+        # A run that is cut short by --seconds has another digest.
+        answers = {((run.get("seed"), run.get("steps")), run.get("digest"))
                    for each in self.series.values() for run in each.runs}
         return len(answers) == len({seed for seed, _ in answers})
 
@@ -95,8 +96,26 @@ def stop(process):
                 pass
 
 
+def pause_relay(launcher: int, rank: int, seconds: float) -> None:
+    """Stops that rank's agent."""
+    family = [launcher]
+    for process in family:
+        for task in Path(f"/proc/{process}/task").iterdir():
+            children = list(map(int, (task / "children").read_text().split()))
+            family += children
+            if any(f"PMI_RANK={rank}" in Path(f"/proc/{child}/environ").read_text().split("\0")
+                   for child in children):
+                os.kill(process, signal.SIGSTOP)
+                try:
+                    return time.sleep(seconds)
+                finally:
+                    os.kill(process, signal.SIGCONT)
+    raise RunFailed("found no relay to pause")
+
+
 def await_figures(process, launch, output, timeout):
     deadline = time.monotonic() + timeout
+    pause = launch.pause
     while True:
         try:
             process.wait(0.2)
@@ -104,6 +123,9 @@ def await_figures(process, launch, output, timeout):
             pass
         status = process.returncode
         lines = output.read_text(errors="replace").splitlines()
+        if pause and sum(line.startswith("step ") for line in lines) >= 2:
+            pause_relay(process.pid, *pause)
+            pause = None
         answers = [line for line in lines if line.startswith('{"') and line.endswith("}")]
         if answers and (status == 0 or status is None and launch.may_hang_at_exit):
             return json.loads(answers[-1])
@@ -161,7 +183,8 @@ def take_turn(launches, seed, timeout):
         if seed:
             launch = replace(launch, arguments=[*launch.arguments, "--seed", str(seed)])
         figures = run_once(launch, timeout)
-        if figures.get("digest") != merged.get("digest", figures.get("digest")):
+        if figures.get("steps") == merged.get("steps") and (
+                figures.get("digest") != merged.get("digest", figures.get("digest"))):
             raise RunFailed("two settings gave different digests")
         merged = figures | merged | {row.figure: figures[row.figure] for row in rows}
     return merged

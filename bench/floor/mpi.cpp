@@ -82,8 +82,8 @@ int answer(int* out, int value) {
   return MPI_SUCCESS;
 }
 
-[[noreturn]] void refuse_bystanders() {
-  std::fputs("the floor cannot run --bystanders\n", stderr);
+[[noreturn]] void refuse_option() {
+  std::fputs("the floor cannot run --bystanders, --probe, --window or --nap\n", stderr);
   std::_Exit(1);
 }
 
@@ -176,11 +176,17 @@ int MPI_Barrier(MPI_Comm) {
   return MPI_SUCCESS;
 }
 
-int MPI_Comm_split(MPI_Comm, int, int, MPI_Comm*) { refuse_bystanders(); }
-int MPI_Comm_free(MPI_Comm*) { refuse_bystanders(); }
-int MPI_Test(MPI_Request*, int*, MPI_Status*) { refuse_bystanders(); }
-int MPI_Send(const void*, int, MPI_Datatype, int, int, MPI_Comm) { refuse_bystanders(); }
+int MPI_Comm_split(MPI_Comm, int, int, MPI_Comm*) { refuse_option(); }
+int MPI_Probe(int, int, MPI_Comm, MPI_Status*) { refuse_option(); }
+int MPI_Wait(MPI_Request*, MPI_Status*) { refuse_option(); }
+int MPI_Testall(int, MPI_Request*, int*, MPI_Status*) { refuse_option(); }
+int MPI_Iallreduce(const void*, void*, int, MPI_Datatype, MPI_Op, MPI_Comm, MPI_Request*) {
+  refuse_option();
+}
+int MPI_Comm_free(MPI_Comm*) { refuse_option(); }
+int MPI_Test(MPI_Request*, int*, MPI_Status*) { refuse_option(); }
+int MPI_Send(const void*, int, MPI_Datatype, int, int, MPI_Comm) { refuse_option(); }
 int MPI_Sendrecv(const void*, int, MPI_Datatype, int, int, void*, int, MPI_Datatype, int, int,
                  MPI_Comm, MPI_Status*) {
-  refuse_bystanders();
+  refuse_option();
 }

@@ -15,7 +15,7 @@ struct Collected {
 // Receives a volley, and checks that each message is exactly the next one from its sender.
 class Collector {
  public:
-  Collector(const Group& group, const Traffic& traffic, int number, ReceiveOrder order);
+  Collector(const Group& group, const Traffic& traffic, int number, const Options& options);
 
   [[nodiscard]] int number() const { return number_; }
   Collected collect(Volley volley);
@@ -26,14 +26,22 @@ class Collector {
     int expected = 0;
   };
 
-  void receive_one(Volley volley, int source, Collected& collected);
+  struct Receive {
+    std::vector<std::byte> buffer;
+    int source = MPI_ANY_SOURCE;
+    MPI_Request request = MPI_REQUEST_NULL;
+  };
+
+  void begin(Receive& receive, Volley volley, int source);
+  void finish(Receive& receive, Volley volley, Collected& collected);
+  MPI_Status await(Receive& receive, Volley volley);
 
   const Group& group_;
   const Traffic& traffic_;
   int number_;
-  ReceiveOrder order_;
+  const Options& options_;
   std::vector<Progress> senders_;
-  std::vector<std::byte> buffer_;
+  std::vector<Receive> receives_;  // used in turn
 };
 
 }  // namespace bench

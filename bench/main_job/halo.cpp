@@ -4,25 +4,18 @@
 
 #include "common/payload.h"
 #include "main_job/traffic.h"
+#include "main_job/waiting.h"
 
 namespace bench {
 namespace {
 
 constexpr std::size_t kMostFaces = 4;
 
-// Not MPI_Dims_create, whose answer differs between libraries.
-int grid_width(int ranks) {
-  int width = 1;
-  for (int candidate = 2; candidate * candidate <= ranks; ++candidate) {
-    if (ranks % candidate == 0) width = candidate;
-  }
-  return width;
-}
-
 }  // namespace
 
 HaloExchange::HaloExchange(const Group& group, const Options& options)
-    : group_(group), seed_(options.seed) {
+    : group_(group), seed_(options.seed), naps_(naps(options, group.rank)) {
+  if (options.halo_bytes == 0) return;
   const std::vector<std::byte> blank(options.halo_bytes);
   const int width = grid_width(group.size);
   const int column = group.rank % width;
@@ -49,7 +42,7 @@ std::uint64_t HaloExchange::swap(int step) {
     MPI_Isend(face.outgoing.data(), static_cast<int>(face.outgoing.size()), MPI_BYTE,
               face.neighbour, kHaloTag, group_.comm, &requests[pending++]);
   }
-  MPI_Waitall(pending, requests.data(), statuses.data());
+  wait_for(std::span(requests).first(pending), statuses.data(), naps_);
 
   std::uint64_t digest = 0;
   for (std::size_t i = 0; i < faces_.size(); ++i) {

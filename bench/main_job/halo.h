@@ -26,6 +26,7 @@ class HaloExchange {
 
   const Group& group_;
   std::uint64_t seed_;
+  bool naps_;
   std::vector<Face> faces_;
 };
 

@@ -10,6 +10,13 @@ const CLI::Range kCount(0, 100'000'000);
 const CLI::Range kPositiveCount(1, 100'000'000);
 const CLI::Range kMilliseconds(0.0, 1e7);
 
+template <class Choice>
+CLI::Option* add_choice(CLI::App& app, const std::string& name, Choice& choice,
+                        const std::map<std::string, Choice>& choices, const std::string& help) {
+  const auto choose = [&choice, choices](const std::string& word) { choice = choices.at(word); };
+  return app.add_option_function<std::string>(name, choose, help)->check(CLI::IsMember(choices));
+}
+
 void add_step_options(CLI::App& app, Options& options) {
   app.add_option("--steps", options.steps, "Timed steps")->check(kPositiveCount);
   app.add_option("--seconds", options.time_limit_seconds,
@@ -19,7 +26,7 @@ void add_step_options(CLI::App& app, Options& options) {
   app.add_option("--seed", options.seed, "Decides all sizes, counts and data");
   app.add_option("--compute", options.compute_iterations,
                  "Iterations of arithmetic per rank and step, of about 4 ns each");
-  app.add_option("--halo", options.halo_bytes, "Bytes swapped with each neighbour")
+  app.add_option("--halo", options.halo_bytes, "Bytes swapped with each neighbour; 0: no halos")
       ->transform(kSize)
       ->check(kCount);
 }
@@ -31,7 +38,10 @@ void add_result_options(CLI::App& app, Options& options) {
                  "Each collector's traffic relative to the one before; 1 is even")
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--burst", options.burst, "Results per rank and step")
-      ->check(CLI::Range(0, 1'000'000));
+      ->check(CLI::Range(0.0, 1e6));
+  app.add_option("--volume", options.volume_bytes,
+                 "In place of --burst: about this many bytes a step from all, if none is busy")
+      ->transform(kSize);
   app.add_option("--busy-factor", options.busy_factor, "One rank in 32 sends this many bursts")
       ->check(CLI::Range(1, 1000));
   app.add_option("--quiet-ranks", options.quiet_ranks,
@@ -40,17 +50,41 @@ void add_result_options(CLI::App& app, Options& options) {
   app.add_option("--result", options.result_bytes, "Mean size of a result")
       ->transform(kSize)
       ->check(CLI::Range(64, 100'000'000));
-  const std::map<std::string, ReceiveOrder> orders{{"arrival", ReceiveOrder::kArrival},
-                                                   {"rank", ReceiveOrder::kRank},
-                                                   {"reverse", ReceiveOrder::kReverse}};
-  app.add_option_function<std::string>(
-         "--order",
-         [&options, orders](const std::string& name) { options.order = orders.at(name); },
-         "The order in which collectors receive")
-      ->check(CLI::IsMember(orders))
+  add_choice(app, "--sizes", options.sizes,
+             {{"spread", Sizes::kSpread},
+              {"equal", Sizes::kEqual},
+              {"tail", Sizes::kTail},
+              {"wide", Sizes::kWide}},
+             "Up to 3 times --result; just that; one in 40 has 4 to 32 times; 1/40 to 128 times")
+      ->default_str("spread");
+  add_choice(app, "--order", options.order,
+             {{"arrival", ReceiveOrder::kArrival},
+              {"rank", ReceiveOrder::kRank},
+              {"reverse", ReceiveOrder::kReverse}},
+             "The order in which collectors receive")
       ->default_str("arrival");
+  CLI::Option* const probe =
+      app.add_flag("--probe", options.probes, "Collectors probe before each receive");
+  app.add_option("--window", options.window, "Collectors keep this many MPI_Irecv posted")
+      ->check(CLI::Range(0, 100'000))
+      ->excludes(probe);
   app.add_flag("--collect-at-end", options.collect_at_end,
                "The busiest collector is the last rank instead of the first");
+}
+
+void add_home_options(CLI::App& app, Options& options) {
+  CLI::Option* const home =
+      app.add_option(
+             "--home-ranks", options.home_ranks,
+             "The collectors are among the first N ranks, and the rest of those send nothing")
+          ->check(kCount)
+          ->excludes("--collect-at-end");
+  app.add_option("--home-compute", options.home_iterations,
+                 "Iterations that those others compute while the results come in")
+      ->needs(home);
+  app.add_flag("--nap", options.naps,
+               "Ranks beyond them wait by tests and short sleeps, for a library that would spin")
+      ->needs(home);
 }
 
 void add_pressure_options(CLI::App& app, Options& options) {
@@ -82,12 +116,19 @@ Options parse_options(int argc, char** argv) {
   app.option_defaults()->always_capture_default()->take_last();
   add_step_options(app, options);
   add_result_options(app, options);
+  add_home_options(app, options);
   add_pressure_options(app, options);
   app.add_flag("--progress", options.progress, "Print the step's number about once a second");
   app.add_option("--launched-at", options.launched_at,
                  "The Unix time at which this machine's launcher started, to time start-up from")
       ->envname("MAIN_JOB_LAUNCHED_AT");
   app.callback([&] {
+    if (options.home_ranks > 0 &&
+        (options.home_ranks < options.collectors ||
+         options.home_ranks > Group(MPI_COMM_WORLD).size || options.bystanders)) {
+      throw CLI::ValidationError(
+          "--home-ranks", "must be from --collectors to the job's size, without --bystanders");
+    }
     if (options.bystanders && Group(MPI_COMM_WORLD).size < 4) {
       throw CLI::ValidationError("--bystanders", "needs at least 4 ranks");
     }

@@ -6,6 +6,7 @@
 namespace bench {
 
 enum class ReceiveOrder { kArrival, kRank, kReverse };
+enum class Sizes { kSpread, kEqual, kTail, kWide };
 
 struct Options {
   int steps = 100;
@@ -17,12 +18,20 @@ struct Options {
 
   int collectors = 4;
   double collector_skew = 0.5;
-  int burst = 4;
+  double burst = 4;
+  std::size_t volume_bytes = 0;
   int busy_factor = 8;
   int quiet_ranks = 0;
   std::size_t result_bytes = 8 * 1024;
+  Sizes sizes = Sizes::kSpread;
   ReceiveOrder order = ReceiveOrder::kArrival;
+  bool probes = false;
+  int window = 0;
   bool collect_at_end = false;
+
+  int home_ranks = 0;
+  std::uint64_t home_iterations = 0;
+  bool naps = false;
 
   int late_every = 50;
   double late_ms = 10;

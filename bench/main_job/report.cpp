@@ -11,10 +11,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-double percentile(const std::vector<double>& sorted, int percent) {
-  return sorted[(sorted.size() * percent + 99) / 100 - 1];
-}
-
 Json figures_of(const Report& report) {
   const Timings& timings = report.timings;
   std::vector<double> steps = timings.step_seconds;

@@ -1,6 +1,7 @@
 #include "main_job/sender.h"
 
 #include "common/payload.h"
+#include "main_job/waiting.h"
 
 namespace bench {
 namespace {
@@ -34,8 +35,8 @@ void Sender::fire_at(int collector) {
   }
 }
 
-void Sender::finish() {
-  MPI_Waitall(static_cast<int>(requests_.size()), requests_.data(), MPI_STATUSES_IGNORE);
+void Sender::finish(bool naps) {
+  wait_for(requests_, MPI_STATUSES_IGNORE, naps);
   requests_.clear();
 }
 

@@ -15,7 +15,7 @@ class Sender {
   // Makes room for the volley. The last one must have been finished.
   void prepare(Volley volley);
   void fire_at(int collector);
-  void finish();
+  void finish(bool naps);
 
  private:
   const Group& group_;

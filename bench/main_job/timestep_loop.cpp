@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/payload.h"
+#include "main_job/waiting.h"
 
 namespace bench {
 namespace {
@@ -35,12 +36,13 @@ void stay_away_until(double wtime) {
 TimestepLoop::TimestepLoop(MPI_Comm workers, const Options& options)
     : options_(options),
       group_(workers),
+      naps_(naps(options, group_.rank)),
       traffic_(options, group_.size),
       halo_(group_, options),
       results_(group_, traffic_),
       prefill_(group_, traffic_) {
   if (const auto number = traffic_.collector_at(group_.rank)) {
-    collector_.emplace(group_, traffic_, *number, options.order);
+    collector_.emplace(group_, traffic_, *number, options);
   }
 }
 
@@ -51,7 +53,8 @@ void TimestepLoop::warm_up() {
   }
   Timings ignored;
   for (int i = 0; i < options_.warmup_steps; ++i) run_step(ignored);
-  MPI_Barrier(group_.comm);
+  // After a barrier among spinning ranks that share cores, some would begin very late.
+  if (!options_.naps) MPI_Barrier(group_.comm);
 }
 
 Timings TimestepLoop::run_timed_steps() {
@@ -117,10 +120,12 @@ std::uint64_t TimestepLoop::exchange_results(Timings& timings) {
     timings.intake.bytes += collected.bytes;
     timings.intake.receiving_seconds += end - first_receive;
     timings.intake.burst_seconds += end - due;
+  } else if (group_.rank < options_.home_ranks && options_.home_iterations > 0) {
+    compute(options_.home_iterations);
   } else if (late && options_.busy_ms > 0) {
     compute_until(MPI_Wtime() + options_.busy_ms / 1e3);
   }
-  results_.finish();
+  results_.finish(naps_);
   return collected.digest;
 }
 
@@ -131,7 +136,14 @@ void TimestepLoop::reduce(std::uint64_t contribution) {
   // Under a time limit, a third number carries rank 0's decision to stop.
   const bool stop = group_.rank == 0 && stop_at_ && MPI_Wtime() >= *stop_at_;
   std::array<std::uint64_t, 3> sums{contribution, unit * (group_.rank + 1), stop ? 1U : 0U};
-  MPI_Allreduce(MPI_IN_PLACE, sums.data(), stop_at_ ? 3 : 2, MPI_UINT64_T, MPI_SUM, group_.comm);
+  const int count = stop_at_ ? 3 : 2;
+  if (options_.naps) {
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Iallreduce(MPI_IN_PLACE, sums.data(), count, MPI_UINT64_T, MPI_SUM, group_.comm, &request);
+    wait_for({&request, 1}, MPI_STATUSES_IGNORE, naps_);
+  } else {
+    MPI_Allreduce(MPI_IN_PLACE, sums.data(), count, MPI_UINT64_T, MPI_SUM, group_.comm);
+  }
   out_of_time_ = sums[2] != 0;
   if (sums[1] != unit * (ranks * (ranks + 1) / 2)) {
     wrong_answer("step {}: the global sum is wrong", step_);
@@ -141,7 +153,7 @@ void TimestepLoop::reduce(std::uint64_t contribution) {
 
 std::uint64_t TimestepLoop::finish() {
   const std::uint64_t prefill_digest = collector_ ? collector_->collect(kPrefill).digest : 0;
-  prefill_.finish();
+  prefill_.finish(naps_);
   reduce(prefill_digest);
 
   std::uint64_t first_ranks_digest = digest_;

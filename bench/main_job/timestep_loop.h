@@ -46,6 +46,7 @@ class TimestepLoop {
 
   const Options& options_;
   Group group_;
+  bool naps_;
   Traffic traffic_;
   HaloExchange halo_;
   Sender results_;

@@ -33,13 +33,14 @@ class Traffic {
 
   [[nodiscard]] int count(Volley volley, int sender, int collector) const;
   [[nodiscard]] Message message(Volley volley, int sender, int collector, int index) const;
-  [[nodiscard]] std::size_t largest_message_bytes() const { return 3 * options_.result_bytes; }
+  [[nodiscard]] std::size_t largest_message_bytes() const;
 
  private:
-  [[nodiscard]] std::size_t mixed_size(std::uint64_t key) const;
+  [[nodiscard]] std::size_t result_size(std::uint64_t key) const;
 
   Options options_;
   int ranks_;
+  double burst_;
   std::vector<double> shares_;  // of all results, by collector
 };
 

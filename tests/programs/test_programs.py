@@ -106,6 +106,14 @@ class MainJob(ProgramTest):
         self.assertGreater(job["longest_stall_ms"], 0)
         self.assertEqual(job["digest"], self.figures("-n 18", storm)["digest"])
 
+    def test_every_way_to_receive_at_home_gets_the_same_results(self):
+        home = "bench/main_job --steps 3 --warmup 1 --home-ranks 3 --collectors 2 --volume 4M"
+        for sizes in "equal", "tail", "wide":
+            jobs = [self.figures("-n 6 --local-nodes 3", f"{home} --sizes {sizes} {way}")
+                    for way in ("", "--probe --nap", "--window 5", "--window 5 --order rank")]
+            self.assertEqual(len({job["digest"] for job in jobs}), 1)
+            self.assertGreater(jobs[0]["burst_mb"], 1)
+
     def test_a_spoiled_message_fails_the_job(self):
         command = "tests/sabotaged_main_job --steps 2 --collectors 1 --burst 32"
         self.assertEqual(self.start("-n 2", command).returncode, 0)
@@ -117,6 +125,11 @@ class MainJob(ProgramTest):
 
 
 class Micro(ProgramTest):
+    def test_the_wave_field_does_not_depend_on_placement_or_overlap(self):
+        digests = {self.figures(shape, f"bench/wave --edge 16 --steps 20 {order}")["digest"]
+                   for shape, order in (("-n 6", ""), ("-n 6 --local-nodes 3", "--overlap"))}
+        self.assertEqual(len(digests), 1)
+
     def test_every_benchmark_gets_right_answers(self):
         names = "pingpong stream small-collectives solver large-collectives idle"
         figures = self.figures("-n 6 --local-nodes 2", f"bench/micro --seconds 0.02 {names}")
