@@ -131,8 +131,9 @@ class Operation {
   std::uint32_t number() const { return serial_.number; }
   bool is_blocking() const { return listener_ == nullptr; }
   BlockPool& pool() const { return pool_; }
-  // Whether it may hold a Meeting. That must be the first thing that it does, and only once. The
-  // team's later meetings wait until it has done so, or has declined.
+  Bulletins& bulletins() const { return endpoint_.bulletins(); }
+  // Whether it may hold a Meeting of the whole team. That must be the first thing that it does, and
+  // only once. The team's later meetings wait until it has done so, or has declined.
   bool can_meet() const { return can_meet_; }
   void decline_to_meet() {
     if (std::exchange(can_meet_, false)) seat_->leave_line(visitor_);
@@ -159,6 +160,10 @@ class Operation {
 
   void join_line(Seat& seat);
   Seat& begin_meeting();
+  Seat& begin_meeting(Seat& seat) {
+    join_line(seat);
+    return begin_meeting();
+  }
   Tag tag() const { return serial_.tag; }
   // An empty message holds nothing that other lengths could misplace.
   Stamp stamp_for(std::uint64_t bytes) const { return bytes > 0 ? stamp_ : serial_.history; }

@@ -30,9 +30,11 @@ void Team::divide(const JobShape& shape, int boundary) {
   SLUICE_CHECK(0 < boundary && boundary < size());
   boundary_ = boundary;
   const RankRange own = own_side();
-  side_ = std::make_unique<const Team>(
+  auto side = std::make_unique<Team>(
       shape, own.size(), [whole = job_rank_, own](int rank) { return whole(own.first + rank); },
       self_ - own.first, context_, tuning_);
+  side->is_side_ = true;
+  side_ = std::move(side);
 }
 
 bool Team::take_seat(Bulletins& bulletins) {

@@ -30,6 +30,16 @@ struct Serial {
   Stamp history = 0;         // of the calls that led to it, which a member's mistake can alter
 };
 
+struct CarrierPlan;
+
+// What a team has learnt from its blocking short allreduces. See reducing/carrying.h.
+struct RepeatedSums {
+  int count = 0;
+  SeatHold seat;                       // among the carriers of this site
+  std::optional<Duration> round_trip;  // once all ranks have agreed on it, and are ready to carry
+  std::shared_ptr<const CarrierPlan> plan;
+};
+
 // In this folder a plain `int` rank counts within the team; a RankId counts within the job.
 class Team {
  public:
@@ -58,6 +68,8 @@ class Team {
   // the rest.
   void divide(const JobShape& shape, int boundary);
   bool is_divided() const { return side_ != nullptr; }
+  // Neither divided nor a side.
+  bool is_plain() const { return !is_divided() && !is_side_; }
   RankRange own_side() const { return side_range(self_ < boundary_); }
   RankRange other_side() const { return side_range(self_ >= boundary_); }
   // This rank's side, as a team of its own.
@@ -98,6 +110,7 @@ class Team {
     return last_dense_ && number - *last_dense_ < tuning_.run_ahead;
   }
   void note_dense(std::uint32_t number) const { last_dense_ = number; }
+  RepeatedSums& sums() const { return sums_; }
 
  private:
   static constexpr std::uint32_t kTagsOfEachKind = 1U << 30;
@@ -114,12 +127,14 @@ class Team {
   int own_site_;
   int widest_site_ = 0;
   int boundary_ = 0;
+  bool is_side_ = false;
   std::unique_ptr<const Team> side_;
   std::uint32_t operations_ = kCounterOrigin;
   SeatHold seat_;
   std::uint32_t series_ = 0;
   Stamp history_ = 0;
   mutable std::optional<std::uint32_t> last_dense_;
+  mutable RepeatedSums sums_;
 };
 
 }  // namespace sluice::collective

@@ -1,5 +1,7 @@
 #include "protocol/rank/collective/tree.h"
 
+#include "protocol/rank/collective/crossings.h"
+
 namespace sluice::collective {
 namespace {
 
@@ -8,7 +10,7 @@ struct Tier {
   int units;
   int own_unit;
   int radix;
-  bool are_all_peers = false;
+  int most_peers = kMostPeers;
 };
 
 int leader_of(RankRange ranks, int root) { return ranks.contains(root) ? root : ranks.first; }
@@ -19,7 +21,7 @@ template <class RanksOf>
 void climb(const Tier& tier, int self, int root, RanksOf ranks_of, int& parent, Branches& children,
            Branches* peers) {
   for (int width = 1; width < tier.units; width *= tier.radix) {
-    const bool among_peers = peers && (tier.are_all_peers || tier.units <= width * kMostPeers);
+    const bool among_peers = peers && tier.units <= width * tier.most_peers;
     const int group = among_peers ? tier.units : width * tier.radix;
     const int first = tier.own_unit / group * group;
     const int end = std::min(first + group, tier.units);
@@ -65,9 +67,14 @@ void build(Tree& tree, const Team& team, int root, Tree::Width width, Branches* 
     const auto ranks_of = [&](int first, int end) {
       return RankRange{team.site(first).first, team.site(end - 1).end};
     };
-    climb({team.sites(), team.own_site(), is_narrow ? 2 : tuning.machine_radix,
-           are_all_sites_peers(team)},
-          team.self(), root, ranks_of, tree.parent, tree.children, peers);
+    Tier tier{team.sites(), team.own_site(), is_narrow ? 2 : tuning.machine_radix};
+    if (are_all_sites_peers(team)) {
+      tier.most_peers = team.sites();
+    } else if (width == Tree::Width::kSquare && team.sites() > tuning.doubling_ranks) {
+      tier.radix = std::min(radix_for(team.sites(), 2), kWidestCrossing);
+      tier.most_peers = tree.most_peers_in_one_round = tier.radix;
+    }
+    climb(tier, team.self(), root, ranks_of, tree.parent, tree.children, peers);
   }
   for (const Branch& peer : tree.peers) tree.own_peer += peer.rank < team.self();
   tree.ranks = {team.self(), team.self() + 1};
@@ -86,7 +93,7 @@ bool are_all_sites_peers(const Team& team) {
 
 Tree::Tree(const Team& team, int root, Width width) { build(*this, team, root, width, nullptr); }
 
-Tree::Tree(const Team& team) { build(*this, team, 0, Width::kWide, &peers); }
+Tree::Tree(const Team& team, Width width) { build(*this, team, 0, width, &peers); }
 
 Swap Tree::swap(int round) const {
   const Butterfly pattern = butterfly();

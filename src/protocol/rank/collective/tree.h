@@ -10,6 +10,8 @@ namespace sluice::collective {
 inline constexpr int kNobody = -1;
 // Peers send w(w-1) messages where a root and its children would send 2(w-1).
 inline constexpr int kMostPeers = 4;
+// The most sites, or groups of them, that one step of a short allreduce joins.
+inline constexpr int kWidestCrossing = 32;
 // Some algorithms have work or messages that grow faster than the team does.
 inline constexpr int kMostRanksOfASmallTeam = 64;
 
@@ -35,7 +37,7 @@ class Branches {
   const Branch* end() const { return items_.data() + size_; }
 
  private:
-  std::array<Branch, 80> items_;  // enough for millions of ranks
+  std::array<Branch, 128> items_;  // enough for millions of ranks
   int size_ = 0;
 };
 
@@ -55,13 +57,15 @@ struct Swap {
 
 // Wide and shallow, for short messages. Every subtree is a range of consecutive ranks.
 struct Tree {
-  // A narrow one is for messages whose copying outweighs their latency.
-  enum class Width : std::uint8_t { kWide, kNarrow };
+  // A narrow one is for messages whose copying outweighs their latency. A square one joins many
+  // sites by rows, and the rows' first ranks are peers. That takes three crossings, all along the
+  // links of the agents' grid if the team has every machine.
+  enum class Width : std::uint8_t { kWide, kNarrow, kSquare };
 
   Tree(const Team& team, int root, Width width = Width::kWide);
   // For results that all ranks need. If the top level is narrow, it has no root: its ranks are
   // peers that tell one another in rounds, which saves the hop back down.
-  explicit Tree(const Team& team);
+  explicit Tree(const Team& team, Width width = Width::kWide);
 
   int rounds() const { return butterfly().rounds(); }
   Swap swap(int round) const;
@@ -70,7 +74,8 @@ struct Tree {
     return peers[butterfly().stop_on_the_way(own_peer, peer, round)].rank;
   }
   Butterfly butterfly() const {
-    return {peers.size(), peers.size() <= kMostPeers ? kMostPeers : kWidestLastRound};
+    return {peers.size(),
+            peers.size() <= most_peers_in_one_round ? peers.size() : kWidestLastRound};
   }
 
   int parent = kNobody;
@@ -78,6 +83,7 @@ struct Tree {
   Branches children;  // the smallest subtrees first
   Branches peers;     // in rank order, with this rank if it is one
   int own_peer = 0;
+  int most_peers_in_one_round = kMostPeers;
 };
 
 // For long messages that flow through in pieces: a site feeds at most `fan_out` others, and with 0

@@ -13,12 +13,20 @@ struct Tuning {
   int local_radix = 8;
   int machine_radix = 4;
   // Among ranks that spin a level of that tree costs less than a child does, so it is narrower.
-  // This alone may differ between machines, since it shapes the tree only within a site.
+  // This may differ between machines, since it shapes the tree only within a site.
   bool ranks_spin = false;
   int spinning_radix = 4;
   // Short allreduces use recursive doubling in teams up to this size on one machine, and among up
   // to so many sites.
   int doubling_ranks = 16;
+
+  // Between machines, a team's blocking allreduces of up to this length go by carriers, once it has
+  // made so many. See reducing/carrier_plan.h.
+  std::size_t carried_bytes = 4 * kKiB;
+  int sums_before_carriers = 8;
+  int most_carriers = 32;  // in a site
+  // To other machines. It may differ between them, since the team takes the mean.
+  Duration round_trip{};
 
   // Long reductions work through this much at a time, split among ranks no finer than a slice.
   std::size_t segment_bytes = 1 * kMiB;

@@ -21,6 +21,8 @@ class Meeting {
   };
 
   explicit Meeting(Operation& op) : op_(op), seat_(op.begin_meeting()) {}
+  // Of only some ranks, which are then counted as in that seat. It needs no can_meet().
+  Meeting(Operation& op, Seat& seat) : op_(op), seat_(op.begin_meeting(seat)) {}
 
   static RankSet only(int rank) { return RankSet{1} << rank; }
   static RankSet first(int ranks) { return ranks == 0 ? 0 : ~RankSet{0} >> (64 - ranks); }

@@ -8,22 +8,6 @@ namespace {
 
 using Fingerprint = std::uint64_t;
 
-class Adding final : public Reduction {
- public:
-  Adding() : Reduction(sizeof(Fingerprint)) {}
-
-  void combine(const std::byte* left, const std::byte* right, std::byte* out,
-               std::size_t bytes) override {
-    if (bytes == 0) return;
-    Fingerprint one = 0;
-    Fingerprint other = 0;
-    std::memcpy(&one, left, sizeof one);
-    std::memcpy(&other, right, sizeof other);
-    one += other;
-    std::memcpy(out, &one, sizeof one);
-  }
-};
-
 Fingerprint fingerprint_of(int source, int destination) {
   return scrambled(static_cast<Fingerprint>(source) << 32 | static_cast<Fingerprint>(destination));
 }
@@ -38,7 +22,7 @@ Step agree_on_empty_blocks(Operation& op, const Blocks& input, const Blocks& out
     if (output.partition().bytes(peer) > 0) unmatched -= fingerprint_of(peer, op.self());
   }
   const View view(reinterpret_cast<std::byte*>(&unmatched), sizeof unmatched);
-  Adding adding;
+  AddingWords adding;
   co_await allreduce(op, view, view, adding);
   agree = unmatched == 0;
 }

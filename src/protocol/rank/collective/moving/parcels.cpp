@@ -123,7 +123,7 @@ Step trade(Operation& op, Depot& depot, const Branches& targets,
 
 // Leaves each rank with the parcels that are for it.
 Step route(Operation& op, Depot& depot) {
-  const Tree tree(op.team());
+  const Tree tree(op.team(), Tree::Width::kSquare);
   const Branches nobody;
   const auto subtree = [](const Branch& child) { return set_of(child.ranks); };
   if (tree.children.size() > 0) co_await trade(op, depot, nobody, subtree, tree.children);

@@ -1,6 +1,8 @@
 // How two ranks' data are combined.
 #pragma once
 
+#include <cstring>
+
 #include "base/types.h"
 
 namespace sluice::collective {
@@ -29,6 +31,24 @@ class Reduction {
 
  private:
   std::size_t element_bytes_;
+};
+
+// For the library's own sums of std::uint64_t.
+class AddingWords final : public Reduction {
+ public:
+  AddingWords() : Reduction(sizeof(std::uint64_t)) {}
+
+  void combine(const std::byte* left, const std::byte* right, std::byte* out,
+               std::size_t bytes) override {
+    for (std::size_t at = 0; at < bytes; at += sizeof(std::uint64_t)) {
+      std::uint64_t one = 0;
+      std::uint64_t other = 0;
+      std::memcpy(&one, left + at, sizeof one);
+      std::memcpy(&other, right + at, sizeof other);
+      one += other;
+      std::memcpy(out + at, &one, sizeof one);
+    }
+  }
 };
 
 }  // namespace sluice::collective

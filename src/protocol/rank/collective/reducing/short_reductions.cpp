@@ -2,6 +2,7 @@
 
 #include "protocol/rank/collective/moving/spread.h"
 #include "protocol/rank/collective/reducing/canonical_order.h"
+#include "protocol/rank/collective/reducing/carrying.h"
 #include "protocol/rank/collective/transfers.h"
 
 namespace sluice::collective {
@@ -74,12 +75,6 @@ Step reduce_up(Operation& op, const Tree& tree, View input, View output, Reducti
   co_await transfers.finish();
 }
 
-Step allreduce_by_tree(Operation& op, View input, View output, Reduction& reduction) {
-  const Tree tree(op.team());
-  co_await reduce_up(op, tree, input, output, reduction);
-  co_await spread(op, output, tree.parent, tree.children);
-}
-
 // In each round the two halves of a block swap their values, and every rank combines them.
 Step allreduce_by_doubling(Operation& op, View input, View output, Reduction& reduction) {
   const std::size_t bytes = input.bytes();
@@ -113,10 +108,17 @@ Step reduce_short(Operation& op, View input, View output, Reduction& reduction, 
   co_await reduce_up(op, tree, input, output, reduction);
 }
 
+Step allreduce_by_tree(Operation& op, View input, View output, Reduction& reduction) {
+  const Tree tree(op.team(), Tree::Width::kSquare);
+  co_await reduce_up(op, tree, input, output, reduction);
+  co_await spread(op, output, tree.parent, tree.children);
+}
+
 Step allreduce_short(Operation& op, View input, View output, Reduction& reduction) {
   if (op.team().sites() == 1 && op.size() <= op.tuning().doubling_ranks) {
     return allreduce_by_doubling(op, input, output, reduction);
   }
+  if (may_use_carriers(op)) return allreduce_between_sites(op, input, output, reduction);
   return allreduce_by_tree(op, input, output, reduction);
 }
 

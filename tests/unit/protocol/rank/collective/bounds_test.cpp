@@ -37,15 +37,17 @@ TEST(CollectiveBounds, NobodyLeavesABarrierBeforeAllHaveEntered) {
   }
 }
 
-TEST(CollectiveBounds, AShortAllreduceTakesAboutTwoMessagesForEachRankAndMachine) {
-  for (const JobShape& shape : {JobShape{512, 64}, {4096, 1000}}) {
+// The rows' first ranks each tell all others, where a root would take two more crossings.
+TEST(CollectiveBounds, AShortAllreduceTakesTwoMessagesForEachRankAndOneForEachPairOfRows) {
+  for (const auto& [shape, rows] : {std::pair{JobShape{512, 64}, 8U}, {{4096, 1000}, 32U}}) {
     TestJob job({shape});
     Buffers data(shape.ranks, kWord);
     Mixing mixing;
     ASSERT_TRUE(
         job.run([&](Operation& op) { return allreduce(op, data.of(op), data.of(op), mixing); }));
-    EXPECT_LE(job.traffic().messages, 2U * shape.ranks + 4);
-    EXPECT_LE(job.traffic().messages_between_machines, 2U * shape.nodes + 4);
+    EXPECT_EQ(job.traffic().messages, 2 * (shape.ranks - rows) + rows * (rows - 1));
+    EXPECT_EQ(job.traffic().messages_between_machines,
+              2 * (shape.nodes - rows) + rows * (rows - 1));
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "protocol/agent/flow/grid.h"
+
 namespace sluice::collective {
 
 class TestJob::Rank final : public Port {
@@ -15,7 +17,7 @@ class TestJob::Rank final : public Port {
                   .pool = {memory_.get(), job.plan_.pool_bytes},
                   .send_area = {memory_.get() + job.plan_.pool_bytes, job.plan_.pool_bytes},
                   .max_payload = job.plan_.max_payload,
-                  .bulletins = job.bulletins_},
+                  .bulletins = job.bulletins_[job.plan_.shape.node_of(self)]},
                  *this) {}
 
   // Takes in one packet or moves the program on. False if there was nothing to do.
@@ -40,21 +42,27 @@ class TestJob::Rank final : public Port {
     return endpoint.pump() || advanced || had_packet || endpoint.bulletins().look(true);
   }
 
- private:
-  struct Packet {
-    PacketHeader header;
-    std::vector<std::byte> payload;
-  };
+  void deliver(Packet packet) {
+    inbox_.push_back(std::move(packet));
+    job_.wake(*this);
+  }
 
+ private:
   std::optional<Bytes> reserve(RankId, std::size_t payload_bytes) override {
     payload_.resize(payload_bytes);
     return Bytes(payload_);
   }
   void commit(const PacketHeader& header) override {
     if (header.kind == PacketKind::kMessage) count(header);
-    Rank& destination = *job_.ranks_[header.destination];
-    destination.inbox_.push_back({header, std::exchange(payload_, {})});
-    job_.wake(destination);
+    Packet packet{header, std::exchange(payload_, {})};
+    const JobPlan& plan = job_.plan_;
+    if (!plan.counts_crossings || is_local(header.destination)) {
+      return job_.ranks_[header.destination]->deliver(std::move(packet));
+    }
+    const bool is_relayed = plan.relays && !Grid({plan.shape})
+                                                .adjacent(plan.shape.node_of(self_),
+                                                          plan.shape.node_of(header.destination));
+    job_.crossing_.push_back({std::move(packet), is_relayed ? 2 : 1});
   }
   bool is_closed(RankId) const override { return false; }
   void set_closed(bool) override {}
@@ -74,6 +82,7 @@ class TestJob::Rank final : public Port {
     ++traffic.messages;
     if (is_local(header.destination)) return;
     ++traffic.messages_between_machines;
+    traffic.most_writes_of_a_rank = std::max(traffic.most_writes_of_a_rank, ++writes);
     traffic.bytes_into_machine[job_.plan_.shape.node_of(header.destination)] += header.amount;
   }
 
@@ -88,6 +97,7 @@ class TestJob::Rank final : public Port {
   BlockPool pool;
   std::optional<Team> team;
   std::optional<Operation> operation;
+  std::uint64_t writes = 0;
   int operations_left = 0;
   int operations_finished = 0;
   Mismatch mismatch = Mismatch::kNone;
@@ -95,11 +105,15 @@ class TestJob::Rank final : public Port {
 };
 
 TestJob::TestJob(JobPlan plan) : plan_(std::move(plan)), random_(plan_.seed) {
-  if (const std::size_t bytes = BulletinMemory::bytes_for(plan_.shape.ranks);
-      bytes > 0 && plan_.has_bulletins) {
-    bulletin_memory_.emplace(os::Mapping::private_memory(bytes));
-    bulletins_ = {bulletin_memory_->bytes().data(), 0, plan_.shape.ranks};
-    bulletins_.initialize();
+  bulletins_.resize(plan_.shape.nodes);
+  for (NodeId node = 0; plan_.has_bulletins && node < plan_.shape.nodes; ++node) {
+    const std::int32_t ranks = plan_.shape.ranks_on(node);
+    const std::size_t bytes = BulletinMemory::bytes_for(ranks);
+    if (bytes == 0 || node == plan_.machine_without_bulletins) continue;
+    bulletin_memory_.push_back(os::Mapping::private_memory(bytes));
+    bulletins_[node] = {bulletin_memory_.back().bytes().data(), plan_.shape.first_rank(node),
+                        ranks};
+    bulletins_[node].initialize();
   }
   for (RankId rank = 0; rank < plan_.shape.ranks; ++rank) {
     ranks_.push_back(std::make_unique<Rank>(*this, rank));
@@ -122,6 +136,7 @@ bool TestJob::run(const Program& program, int times) {
   program_ = &program;
   traffic_ = {.bytes_into_machine = std::vector<std::uint64_t>(plan_.shape.nodes)};
   for (int rank = 0; rank < size(); ++rank) {
+    members_[rank]->writes = 0;
     members_[rank]->operations_left = rank == held_back_ ? 0 : times;
     wake(*members_[rank]);
   }
@@ -144,7 +159,24 @@ bool TestJob::run_to_end() {
       wake(*rank);
     }
   }
+  return has_finished();
+}
+
+bool TestJob::has_finished() const {
   return std::ranges::all_of(members_, [](const Rank* rank) { return rank->operations_left == 0; });
+}
+
+bool TestJob::let_packets_cross() {
+  if (crossing_.empty()) return false;
+  if (!has_finished()) ++traffic_.crossings;
+  for (Crossing& crossing : std::exchange(crossing_, {})) {
+    if (--crossing.hops > 0) {
+      crossing_.push_back(std::move(crossing));
+    } else {
+      ranks_[crossing.packet.header.destination]->deliver(std::move(crossing.packet));
+    }
+  }
+  return true;
 }
 
 void TestJob::wake(Rank& rank) {
@@ -152,7 +184,8 @@ void TestJob::wake(Rank& rank) {
 }
 
 void TestJob::serve_until_quiet() {
-  while (!runnable_.empty()) {
+  while (!runnable_.empty() || let_packets_cross()) {
+    if (runnable_.empty()) continue;
     std::swap(runnable_[random_() % runnable_.size()], runnable_.back());
     Rank& rank = *runnable_.back();
     runnable_.pop_back();

@@ -18,14 +18,21 @@ struct JobPlan {
   std::size_t pool_bytes = 256 * kKiB;
   std::size_t max_payload = kMaxPayload;
   unsigned seed = 1;
-  int boundary = 0;            // if not 0, the team is divided there into two sides
-  bool has_bulletins = false;  // for a job of one machine
+  int boundary = 0;  // if not 0, the team is divided there into two sides
+  bool has_bulletins = false;
+  NodeId machine_without_bulletins = -1;
+  // Packets cross between machines all at once, when nothing else is left to do. With `relays`,
+  // those that the agents' grid would relay take two such crossings.
+  bool counts_crossings = false;
+  bool relays = false;
 };
 
 // Messages of the collectives, without acknowledgements and the like.
 struct Traffic {
   std::uint64_t messages = 0;
   std::uint64_t messages_between_machines = 0;
+  int crossings = 0;  // one after another, until the last member has finished
+  std::uint64_t most_writes_of_a_rank = 0;
   std::vector<std::uint64_t> bytes_into_machine;
 };
 
@@ -48,21 +55,32 @@ class TestJob {
   const Traffic& traffic() const { return traffic_; }  // of the last run
   std::size_t peak_scratch_bytes() const;
   std::uint64_t peak_pool_bytes() const;
-  Bulletin& bulletin(int rank) const { return bulletins_.bulletin(0, plan_.members[rank]); }
+  Bulletin& bulletin(int rank) const { return bulletins_[0].bulletin(0, plan_.members[rank]); }
   // Lets the member that was held back start, after all have renewed their bulletins.
   [[nodiscard]] bool release();
 
  private:
   class Rank;
+  struct Packet {
+    PacketHeader header;
+    std::vector<std::byte> payload;
+  };
+  struct Crossing {
+    Packet packet;
+    int hops;
+  };
 
   void wake(Rank& rank);
   void serve_until_quiet();
+  bool let_packets_cross();
+  bool has_finished() const;
   bool run_to_end();
 
   JobPlan plan_;
   std::mt19937 random_;
-  std::optional<os::Mapping> bulletin_memory_;
-  BulletinMemory bulletins_;
+  std::vector<os::Mapping> bulletin_memory_;
+  std::vector<BulletinMemory> bulletins_;  // by machine
+  std::vector<Crossing> crossing_;
   std::vector<std::unique_ptr<Rank>> ranks_;
   std::vector<Rank*> members_;
   std::vector<Rank*> runnable_;

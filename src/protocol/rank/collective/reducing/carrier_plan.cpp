@@ -1,0 +1,158 @@
+#include "protocol/rank/collective/reducing/carrier_plan.h"
+
+#include <array>
+#include <bit>
+
+#include "protocol/rank/collective/crossings.h"
+#include "protocol/rank/collective/reducing/canonical_order.h"
+
+namespace sluice::collective {
+namespace {
+
+using Round = CarrierPlan::Round;
+
+constexpr Duration kCostOfAWrite = std::chrono::microseconds(5);
+// So much of a round trip is the two kernels' work, which the writes' cost already has.
+constexpr Duration kRoundTripWithoutAWire = std::chrono::microseconds(20);
+// The program's own neighbours need the rest of a rank's connections.
+constexpr int kMostPartners = 16;
+
+int divided_up(int number, int divisor) { return (number + divisor - 1) / divisor; }
+
+Duration cost_of_a_round(int writes, Duration round_trip) {
+  return writes * kCostOfAWrite +
+         std::max((round_trip - kRoundTripWithoutAWire) / 2, kCostOfAWrite / 2);
+}
+
+struct Schedule {
+  int widest = 2;
+  int writes = 1;  // of a carrier in a round
+  Duration cost = Duration::max();
+};
+
+Schedule fastest_schedule(int sites, int carriers, Duration round_trip) {
+  Schedule best;
+  for (int rounds = 1, radix = sites + 1; radix > 2; ++rounds) {
+    radix = radix_for(sites, rounds);
+    const int writes = divided_up(radix - 1, carriers);
+    if (radix > kWidestCrossing || rounds * writes > kMostPartners) continue;
+    const Duration cost = rounds * cost_of_a_round(writes, round_trip);
+    if (cost < best.cost) best = {std::min(writes * carriers + 1, kWidestCrossing), writes, cost};
+  }
+  return best;
+}
+
+class RoundBuilder {
+ public:
+  RoundBuilder(const Team& team, int own_index) : team_(team), own_index_(own_index) {}
+
+  // These three go in rank order.
+  void add(RankRange ranks, int poster) {
+    const int size = count_partials(ranks, team_.size());
+    round_.parts.push_back({ranks, std::exchange(room_, room_ + size), size, poster});
+    if (poster == kNobody) return;
+    round_.parts.back().place_in_note = std::exchange(notes_[poster], notes_[poster] + size);
+    round_.posters |= Seat::RankSet{1} << poster;
+  }
+  void add_held(RankRange ranks, int poster = kNobody) {
+    add(ranks, poster);
+    round_.held_place = round_.parts.back().place;
+    round_.held_size = round_.parts.back().size;
+  }
+  void add_arrival(RankRange ranks, int source, int poster = kNobody) {
+    add(ranks, poster);
+    round_.arrivals.push_back({source, round_.parts.back().place, round_.parts.back().size});
+  }
+  void add_needless_arrival(RankRange ranks, int source) {
+    const int size = count_partials(ranks, team_.size());
+    round_.arrivals.push_back({source, std::exchange(room_, room_ + size), size});
+  }
+
+  void finish(CarrierPlan& plan, bool answers_arrivals) {
+    for (CarrierPlan::Part& part : round_.parts) {
+      if (part.poster != kNobody) part.note_size = notes_[part.poster];
+    }
+    round_.own_note_size = notes_[own_index_];
+    round_.answers_arrivals = answers_arrivals;
+    plan.room = std::max(plan.room, room_);
+    if (round_.parts.size() > 1) plan.rounds.push_back(std::move(round_));
+  }
+
+ private:
+  const Team& team_;
+  int own_index_;
+  Round round_;
+  int room_ = 0;
+  std::array<int, Seat::kMostRanks> notes_{};
+};
+
+void plan_gathering(const Team& team, const Carriers& carriers, CarrierPlan& plan) {
+  RoundBuilder followers(team, plan.own_index);
+  followers.add_held({team.self(), team.self() + 1});
+  for (int rank = team.self() + 1; rank < plan.ranks.end; ++rank) {
+    followers.add_arrival({rank, rank + 1}, rank);
+  }
+  followers.finish(plan, false);
+
+  RoundBuilder site(team, plan.own_index);
+  for (int index = 0; index < carriers.count(); ++index) {
+    index == plan.own_index ? site.add_held(plan.ranks, index)
+                            : site.add(carriers.ranks_of(index), index);
+  }
+  site.finish(plan, false);
+}
+
+void plan_crossings(const Team& team, const Carriers& carriers, int widest, CarrierPlan& plan) {
+  RankRange held = team.site(team.own_site());
+  for (const std::vector<Crossing>& crossings :
+       crossings_of(team.own_site(), team.sites(), widest)) {
+    RoundBuilder round(team, plan.own_index);
+    for (const Crossing& crossing : crossings) {
+      const RankRange ranks{team.site(crossing.sites.first).first,
+                            team.site(crossing.sites.end - 1).end};
+      const int carrier = crossing.own_carrier % carriers.count();
+      const int source = Carriers(team, crossing.site).ranks_of(crossing.its_carrier).first;
+      if (!crossing.is_needed) {
+        if (carrier == plan.own_index) round.add_needless_arrival(ranks, source);
+        continue;
+      }
+      if (ranks.first == held.end) round.add_held(held);
+      carrier == plan.own_index
+          ? round.add_arrival(ranks, source, carriers.count() > 1 ? carrier : kNobody)
+          : round.add(ranks, carrier);
+    }
+    if (crossings.back().sites.first < team.own_site()) round.add_held(held);
+    round.finish(plan, true);
+    const std::vector<CarrierPlan::Part>& parts = plan.rounds.back().parts;
+    held = {parts.front().ranks.first, parts.back().ranks.end};
+  }
+}
+
+}  // namespace
+
+Carriers::Carriers(const Team& team, int site)
+    : site_(team.site(site)), stride_(divided_up(site_.size(), team.tuning().most_carriers)) {}
+
+CarrierPlan::CarrierPlan(const Team& team, Duration round_trip) {
+  int fewest_carriers = Seat::kMostRanks;
+  for (int site = 0; site < team.sites(); ++site) {
+    fewest_carriers = std::min(fewest_carriers, Carriers(team, site).count());
+  }
+  const Schedule schedule = fastest_schedule(team.sites(), fewest_carriers, round_trip);
+  is_faster_than_a_tree =
+      schedule.cost <= 3 * cost_of_a_round(radix_for(team.sites(), 2), round_trip);
+  if (!is_faster_than_a_tree) return;
+  // A tournament may have a day more than a site has partners, and so a carrier one more write.
+  const std::size_t longest_note =
+      std::size_t{2} * (schedule.writes + 1) * std::bit_width(static_cast<unsigned>(team.size()));
+  longest_bytes = std::min(team.tuning().carried_bytes, Seat::kLongestNote / longest_note);
+
+  const Carriers carriers(team, team.own_site());
+  own_index = carriers.index_of(team.self());
+  ranks = carriers.ranks_of(own_index);
+  if (team.self() != ranks.first) return;
+  plan_gathering(team, carriers, *this);
+  plan_crossings(team, carriers, schedule.widest, *this);
+}
+
+}  // namespace sluice::collective

@@ -1,0 +1,170 @@
+#include "protocol/rank/collective/reducing/carrying.h"
+
+#include "protocol/rank/collective/meeting/meeting.h"
+#include "protocol/rank/collective/reducing/canonical_order.h"
+#include "protocol/rank/collective/reducing/carrier_plan.h"
+#include "protocol/rank/collective/reducing/short_reductions.h"
+#include "protocol/rank/collective/transfers.h"
+
+namespace sluice::collective {
+namespace {
+
+using Round = CarrierPlan::Round;
+
+// Room for partial results, which are counted as in CarrierPlan.
+struct Values {
+  std::byte* start;
+  std::size_t value_bytes;
+
+  View at(int place, int size) const { return {start + place * value_bytes, size * value_bytes}; }
+};
+
+void start_transfers(Transfers& transfers, const Round& round, const View& held,
+                     const Values& parts) {
+  for (const CarrierPlan::Arrival& arrival : round.arrivals) {
+    if (round.answers_arrivals) transfers.send(arrival.rank, held);
+  }
+  for (const CarrierPlan::Arrival& arrival : round.arrivals) {
+    transfers.receive(arrival.rank, parts.at(arrival.place, arrival.size));
+  }
+}
+
+void post_note(Meeting& meeting, const Round& round, int own_index, const Values& parts) {
+  const Values note{meeting.draft().data(), parts.value_bytes};
+  for (const CarrierPlan::Part& part : round.parts) {
+    if (part.poster != own_index) continue;
+    copy(parts.at(part.place, part.size), note.at(part.place_in_note, part.size));
+  }
+  meeting.post(parts.value_bytes);
+}
+
+void read_notes(Operation& op, const Meeting& meeting, const Round& round, int own_index,
+                const Values& parts) {
+  const std::size_t bytes = parts.value_bytes;
+  for (const CarrierPlan::Part& part : round.parts) {
+    if (part.poster == kNobody || part.poster == own_index) continue;
+    const ConstBytes note = meeting.note(part.poster).data;
+    op.check_length(note.size(), part.note_size * bytes);
+    if (meeting.check_stamp(part.poster) && op.is_sound()) {
+      parts.at(part.place, part.size).write(note.data() + part.place_in_note * bytes);
+    }
+  }
+}
+
+// A rank that has found a mismatch goes through all rounds too, and so passes it on.
+Step carry(Operation& op, const CarrierPlan& plan, View input, View output, Reduction& reduction) {
+  const std::size_t bytes = input.bytes();
+  const Scratch memory(op.pool(), 2 * bytes * plan.room);
+  const Values held{memory.data(), bytes};
+  const Values parts{memory.data() + bytes * plan.room, bytes};
+  input.read(held.start);
+  std::optional<Meeting> meeting;
+  if (Seat* const seat = op.team().sums().seat.get()) co_await meeting.emplace(op, *seat).turn();
+
+  for (const Round& round : plan.rounds) {
+    const View own = held.at(0, round.held_size);
+    if (!round.arrivals.empty()) {
+      Transfers transfers(op, 2 * static_cast<int>(round.arrivals.size()));
+      start_transfers(transfers, round, own, parts);
+      co_await transfers.finish();
+    }
+    copy(own, parts.at(round.held_place, round.held_size));
+    if (round.own_note_size > 0) {
+      co_await meeting->room(round.own_note_size * bytes);
+      post_note(*meeting, round, plan.own_index, parts);
+    }
+    if (round.posters != 0) {
+      co_await meeting->notes(round.posters);
+      read_notes(op, *meeting, round, plan.own_index, parts);
+      meeting->next_round();
+    }
+    if (bytes == 0 || !op.is_sound()) continue;
+    PartialMerger merger(reduction, bytes, op.size());
+    for (const CarrierPlan::Part& part : round.parts) {
+      merger.add(part.ranks, parts.at(part.place, part.size).data());
+    }
+    merger.write_result(held.start);
+  }
+  if (meeting) meeting->end();
+  if (op.is_sound()) output.write(held.start);
+  if (plan.ranks.size() == 1) co_return;
+  Transfers sends(op, plan.ranks.size() - 1);
+  for (int rank = op.self() + 1; rank < plan.ranks.end; ++rank) sends.send(rank, held.at(0, 1));
+  co_await sends.finish();
+}
+
+Step follow_carrier(Operation& op, int carrier, View input, View output) {
+  Transfers transfers(op, 1);
+  transfers.send(carrier, input);
+  co_await transfers.finish();
+  transfers.receive(carrier, output);
+  co_await transfers.finish();
+}
+
+// False if this rank has no core of its own, or its machine no hall to spare.
+bool get_ready_to_carry(Operation& op) {
+  const Team& team = op.team();
+  if (!team.tuning().ranks_spin) return false;
+  const Carriers carriers(team, team.own_site());
+  const int own_index = carriers.index_of(op.self());
+  if (carriers.count() == 1 || carriers.ranks_of(own_index).first != op.self()) return true;
+  SeatHold& seat = team.sums().seat;
+  if (seat) return true;
+  std::array<RankId, Seat::kMostRanks> members{};
+  for (int index = 0; index < carriers.count(); ++index) {
+    members[index] = team.job_rank(carriers.ranks_of(index).first);
+  }
+  seat = op.bulletins()
+             .take_seat(team.context(), std::span(members).first(carriers.count()), own_index)
+             .value_or(SeatHold());
+  return seat != nullptr;
+}
+
+// An allreduce that is sound on one rank is so on all. So all count alike, and are in step when
+// they ask one another whether they are ready.
+Step allreduce_and_count(Operation& op, View input, View output, Reduction& reduction) {
+  RepeatedSums& sums = op.team().sums();
+  const bool is_last = sums.count + 1 == op.tuning().sums_before_carriers;
+  const bool is_ready = is_last && get_ready_to_carry(op);
+  co_await allreduce_by_tree(op, input, output, reduction);
+  if (!op.is_sound()) co_return;
+  ++sums.count;
+  if (!is_last) co_return;
+  std::array<std::uint64_t, 2> totals{is_ready,
+                                      static_cast<std::uint64_t>(op.tuning().round_trip.count())};
+  const View view(reinterpret_cast<std::byte*>(totals.data()), sizeof totals);
+  AddingWords adding;
+  co_await allreduce_by_tree(op, view, view, adding);
+  const auto [ready_ranks, round_trips] = totals;
+  if (op.is_sound() && ready_ranks == static_cast<std::uint64_t>(op.size())) {
+    sums.round_trip = Duration(round_trips / op.size());
+  } else {
+    sums.seat.reset();
+  }
+}
+
+}  // namespace
+
+bool may_use_carriers(const Operation& op) {
+  return op.team().sites() > 1 && op.team().is_plain() && op.is_blocking() && !op.has_begun();
+}
+
+Step allreduce_between_sites(Operation& op, View input, View output, Reduction& reduction) {
+  RepeatedSums& sums = op.team().sums();
+  if (sums.count < op.tuning().sums_before_carriers) {
+    return allreduce_and_count(op, input, output, reduction);
+  }
+  // Only now, when a lack of memory still refuses just this call.
+  if (sums.round_trip && !sums.plan) {
+    sums.plan = std::make_shared<const CarrierPlan>(op.team(), *sums.round_trip);
+    if (!sums.plan->is_faster_than_a_tree) sums.seat.reset();
+  }
+  const CarrierPlan* const plan = sums.plan.get();
+  if (!plan || !plan->is_faster_than_a_tree || input.bytes() > plan->longest_bytes) {
+    return allreduce_by_tree(op, input, output, reduction);
+  }
+  if (op.self() != plan->ranks.first) return follow_carrier(op, plan->ranks.first, input, output);
+  return carry(op, *plan, input, output, reduction);
+}
+
+}  // namespace sluice::collective

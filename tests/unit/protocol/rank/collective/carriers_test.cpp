@@ -1,0 +1,171 @@
+// Short allreduces between machines: their bits, their errors, and how often they cross.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <set>
+
+#include "protocol/rank/collective/crossings.h"
+#include "trial.h"
+
+namespace sluice::collective {
+namespace {
+
+using namespace std::chrono_literals;
+
+JobPlan plan_with_carriers(JobShape shape, Duration round_trip = {}) {
+  return {.shape = shape,
+          .tuning = {.ranks_spin = true, .sums_before_carriers = 1, .round_trip = round_trip},
+          .pool_bytes = 64 * kKiB,
+          .has_bulletins = true};
+}
+
+Traffic traffic_of_a_later_barrier(JobPlan plan) {
+  plan.counts_crossings = true;
+  TestJob job(plan);
+  EXPECT_TRUE(job.run(barrier, plan.tuning.sums_before_carriers));
+  EXPECT_TRUE(job.run(barrier));
+  return job.traffic();
+}
+
+TEST(Crossings, EverySwapGoesBothWaysBetweenTheSameCarriers) {
+  for (const int widest : {2, 3, 4, 5, 9, 32}) {
+    for (int sites = 2; sites <= 130; ++sites) {
+      std::set<std::array<int, 4>> swaps;
+      for (int site = 0; site < sites; ++site) {
+        int heard = 1;
+        for (const std::vector<Crossing>& round : crossings_of(site, sites, widest)) {
+          for (const Crossing& crossing : round) {
+            swaps.insert({site, crossing.own_carrier, crossing.site, crossing.its_carrier});
+            if (crossing.is_needed) heard += crossing.sites.size();
+          }
+        }
+        ASSERT_EQ(heard, sites);
+      }
+      for (const auto& [one, its_carrier, other, others_carrier] : swaps) {
+        ASSERT_TRUE(swaps.contains({other, others_carrier, one, its_carrier}));
+      }
+    }
+  }
+}
+
+TEST(Carriers, GiveTheCanonicalBitsForAnyShapeAndNetwork) {
+  unsigned seed = 0;
+  for (int nodes = 2; nodes <= 23; ++nodes) {
+    for (const int ranks : {nodes, nodes + 1, 2 * nodes, 3 * nodes + 2, 7 * nodes - 1}) {
+      JobPlan plan = plan_with_carriers({ranks, nodes}, std::array{0us, 50us, 2000us}[++seed % 3]);
+      plan.seed = seed;
+      plan.tuning.most_carriers = std::array{32, 32, 2, 3}[seed % 4];
+      if (seed % 7 < 3) plan.tuning.send_mode = SendMode::kSynchronous;
+      SCOPED_TRACE(fmt::format("{} ranks on {} machines", ranks, nodes));
+      Trial trial(plan);
+      for (const std::size_t elements : {1, 1, 0, 13, 600, 40}) trial.allreduce(elements);
+      trial.broadcast(1);
+      trial.reduce_scatter(5);
+      if (HasFailure()) return;
+    }
+  }
+}
+
+// Several sites then share a machine's hall.
+TEST(Carriers, GiveTheCanonicalBitsForScatteredRanksInTheSmallestPool) {
+  for (unsigned seed = 1; seed <= 30; ++seed) {
+    JobPlan plan = plan_with_carriers({30, 3});
+    plan.seed = seed;
+    plan.pool_bytes = kSmallestPool;
+    plan.members.resize(30);
+    std::iota(plan.members.begin(), plan.members.end(), 0);
+    std::ranges::shuffle(plan.members, std::mt19937(seed));
+    Trial trial(plan);
+    for (int turn = 0; turn < 6; ++turn) trial.allreduce(turn % 2 == 0 ? 1 : 170);
+  }
+}
+
+TEST(Carriers, GiveTheCanonicalBitsOnWideMachinesAndWhenTheirCellsComeRound) {
+  Trial wide(plan_with_carriers({5 * 127, 5}));
+  for (const std::size_t elements : {1, 1, 170}) wide.allreduce(elements);
+  Trial lasting(plan_with_carriers({15, 5}));
+  for (int turn = 0; turn < 300; ++turn) lasting.allreduce(turn % 170);
+}
+
+TEST(Carriers, NobodyLeavesABarrierBeforeAllHaveEntered) {
+  for (int late = 0; late < 23; ++late) {
+    JobPlan plan = plan_with_carriers({23, 6});
+    plan.tuning.most_carriers = 2;
+    TestJob job(plan);
+    ASSERT_TRUE(job.run(barrier));
+    job.hold_back(late);
+    const TestJob::Program lasting = barrier;
+    EXPECT_FALSE(job.run(lasting));
+    for (int rank = 0; rank < 23; ++rank) EXPECT_EQ(job.operations_finished(rank), 1);
+    EXPECT_TRUE(job.release());
+  }
+}
+
+// The mistake comes in the sum after which the ranks would agree, and then in one by carriers.
+TEST(Carriers, AllRanksHearOfAnotherLengthAndStayInStep) {
+  constexpr int kRanks = 23;
+  for (int odd_one = 0; odd_one < kRanks; ++odd_one) {
+    for (const std::size_t its_words : {0, 1, 3}) {
+      JobPlan plan = plan_with_carriers({kRanks, 6});
+      plan.tuning.most_carriers = 2 + odd_one % 3;
+      TestJob job(plan);
+      Mixing mixing;
+      for (const bool is_mistaken : {true, false, true, false}) {
+        std::deque<Memory> data;
+        for (int rank = 0; rank < kRanks; ++rank) {
+          data.emplace_back(words_from(rank, is_mistaken && rank == odd_one ? its_words : 2),
+                            false);
+        }
+        ASSERT_TRUE(job.run([&](Operation& op) {
+          return allreduce(op, data[op.self()].buffer(), data[op.self()].buffer(), mixing);
+        }));
+        for (int rank = 0; rank < kRanks; ++rank) {
+          ASSERT_EQ(job.mismatch(rank) != Mismatch::kNone, is_mistaken);
+          if (is_mistaken) continue;
+          ASSERT_EQ(data[rank].words(), reference_reduction(0, kRanks, 2));
+        }
+      }
+    }
+  }
+}
+
+TEST(Carriers, EachWritesOnceAmongFourMachinesUnlessOneMachineHasNoHall) {
+  JobPlan plan = plan_with_carriers({16, 4});
+  const Traffic traffic = traffic_of_a_later_barrier(plan);
+  EXPECT_EQ(traffic.crossings, 1);
+  EXPECT_EQ(traffic.most_writes_of_a_rank, 1U);
+  EXPECT_EQ(traffic.messages, 12U);
+  plan.machine_without_bulletins = 2;
+  EXPECT_EQ(traffic_of_a_later_barrier(plan).most_writes_of_a_rank, 3U);
+}
+
+TEST(Carriers, CrossLessOftenWhereTheRoundTripIsLonger) {
+  struct Case {
+    JobShape shape;
+    Duration round_trip;
+    int crossings;
+  };
+  for (const auto& [shape, round_trip, crossings] : {Case{{16, 16}, 10us, 4},
+                                                     {{16, 16}, 60us, 2},
+                                                     {{16, 16}, 2ms, 1},
+                                                     {{512, 64}, 60us, 2},
+                                                     {{2304, 288}, 2ms, 2},
+                                                     {{288, 288}, 60us, 4},
+                                                     {{288, 288}, 2ms, 3}}) {
+    EXPECT_EQ(traffic_of_a_later_barrier(plan_with_carriers(shape, round_trip)).crossings,
+              crossings)
+        << shape.ranks << " ranks on " << shape.nodes << ", " << round_trip.count() << " ns";
+  }
+}
+
+TEST(SquareTree, CrossesThreeTimesAndNeedsNoRelay) {
+  for (const int nodes : {17, 33, 64, 288, 512, 1024}) {
+    const JobPlan plan{
+        .shape = {2 * nodes, nodes}, .tuning = {.sums_before_carriers = 1}, .relays = true};
+    EXPECT_EQ(traffic_of_a_later_barrier(plan).crossings, 3) << nodes;
+  }
+}
+
+}  // namespace
+}  // namespace sluice::collective
