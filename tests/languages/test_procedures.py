@@ -380,3 +380,104 @@ class ChosenAtRunTime(SourcesTest):
         )
         renamed = text.replace("use edges\ntype(point)", "use edges, dot => point\ntype(dot)")
         self.assert_right(renamed.replace("= point(", "= dot("))
+
+
+POLYMORPHIC = """module {module}
+type inner_point
+integer first, second
+end type
+type point
+integer x
+type(inner_point) inner
+end type
+type mesh
+type(point), allocatable :: points(:)
+complex z(2)
+contains
+procedure, nopass :: bound => show
+end type
+contains
+subroutine show(values)
+class(inner_point) values(:)
+print '(a, *(1x, i0))', 'got', values(1)%first, values(2)%first
+end
+subroutine show_any_rank(values)
+class(inner_point) values(..)
+select rank (values)
+rank (1)
+call show(values)
+end select
+end
+subroutine hand_on(values)
+class(inner_point) values(:)
+call show(values)
+end
+subroutine show_target(p)
+type(inner_point), pointer :: p(:)
+call show(p)
+end
+subroutine copy_target(p, copy)
+type(inner_point), pointer :: p(:)
+type(inner_point) copy(2)
+copy = p
+end
+subroutine show_reals(values)
+real values(:)
+print '(a, *(1x, i0))', 'got', int(values)
+end
+end
+use mpi
+use {module}
+type(point), target :: points(2) = [point(0, inner_point(1, 7)), point(0, inner_point(2, 7))]
+type(point), allocatable :: allocated_points(:)
+class(point), allocatable :: any_points(:)
+class(mesh), allocatable :: grid
+type(inner_point), allocatable, target :: whole(:)
+type(inner_point), pointer :: p(:)
+call MPI_Init(i)
+allocated_points = points
+allocate (any_points, source=points)
+allocate (grid, source=mesh(points, [(1, 7), (2, 7)]))
+whole = points%inner
+{line}
+call MPI_Finalize(i)
+end
+"""
+LONG_NAME = "a_module_whose_name_is_so_long_that_gfortran_hashes_it"
+
+
+class PolymorphicArguments(SourcesTest):
+    def test_a_component_is_refused_whatever_its_array_is(self):
+        for module, line in (
+            (LONG_NAME, "call show(points%inner)"),
+            ("short", "call show(points%inner)"),
+            ("short", "call show(allocated_points%inner)"),
+            ("short", "call show(any_points%inner)"),
+            ("short", "call grid%bound(grid%points%inner)"),
+            ("short", "call show_any_rank(points%inner)"),
+            ("short", "associate (name => points%inner)\ncall show(name)\nend associate"),
+            ("short", "p => points%inner\ncall show(p)"),
+            ("short", "p => points%inner\ncall show_target(p)"),
+        ):
+            with self.subTest(module=module, line=line):
+                text = POLYMORPHIC.format(module=module, line=line)
+                self.assert_right_or_refused("for a polymorphic argument", text)
+
+    def test_whole_elements_and_copies_work(self):
+        for line in (
+            "call show(whole)\ncall grid%bound(whole(1:2))\ncall show_any_rank(whole)",
+            "call show((points%inner))",
+            "p => whole\ncall show_target(p)",
+            "p => points%inner\nwhole = p\ncall show(whole)",
+        ):
+            with self.subTest(line):
+                self.assert_right(POLYMORPHIC.format(module=LONG_NAME, line=line))
+
+    def test_a_polymorphic_argument_is_not_taken_for_a_pointer_to_a_component(self):
+        line = "p => points%inner\ncall copy_target(p, whole)\ncall hand_on(whole)"
+        text = POLYMORPHIC.format(module="short", line=line)
+        self.assert_right(text.replace("call show(p)", ""))  # that `p` may be any pointer
+
+    def test_a_main_program_without_a_name_is_checked_for_real_parts_too(self):
+        text = POLYMORPHIC.format(module="short", line="call show_reals(grid%z%re)")
+        self.assert_right_or_refused("%re or %im of an array", text)

@@ -63,7 +63,7 @@ examine() {
   if wishes tree; then
     parse "$@" -fdump-fortran-original |
       LC_ALL=C grep -aE -e "procedure name = |INQUIRY_(RE|IM)|symtree: |attributes: .*(DUMMY|DERIVED|MODULE-PROC)" \
-        -e " POINTER| EXTERNAL| ALLOCATABLE|^ *PROCEDURE.* => " >"$work/tree"
+        -e " POINTER| EXTERNAL| ALLOCATABLE|^ *PROCEDURE.* => |\) % " >"$work/tree"
     inspect
   fi
   cat "$work/new_notes" >>"$work/notes" || exit

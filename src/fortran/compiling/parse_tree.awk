@@ -3,10 +3,10 @@
 
 function wish(what) { print what >>(work "/wishes") }
 
-# Counts the arguments that are the real or the imaginary part of an array.
+# Notes the arguments that are a component of an array, or its real or imaginary part.
 function note_parts(line, unit, call,    depth, place, at, character, text) {
   gsub(/'[^']*'/, "", line)
-  gsub(/[a-z_][a-z0-9_$@]*:[a-z_][a-zA-Z0-9_$]*/, "name", line)
+  gsub(/(MAIN__|[a-z_][a-z0-9_$@]*):[a-z_][a-zA-Z0-9_$]*/, "name", line)
   for (at = 1; at <= length(line); at++) {
     character = substr(line, at, 1)
     if (character == "(" && depth++ == 1) text = ""
@@ -14,21 +14,28 @@ function note_parts(line, unit, call,    depth, place, at, character, text) {
     if (character != ")" || --depth > 1) continue
     if (depth < 1) return
     place++
-    if (text !~ /^\(([a-z][a-z0-9_$]* = )?name.*(FULL|:).* INQUIRY_(RE|IM) *\)$/) continue
+    if (text !~ /^\(([a-z][a-z0-9_$]* = )?name.*(FULL|:)/) continue
+    if (outline_of(text) ~ /(FULL|:)[^()]*\) % [a-z]/) is_given_a_component[unit, call, place] = 1
+    if (text !~ / INQUIRY_(RE|IM) *\)$/) continue
     parts_in_source[unit, call, place]++
     if (ends_in_array_component(text)) parts_of_components[unit, call, place]++
   }
 }
 
-# True for w%z(:)%re, but not for w(:)%z%re or w%z(size(a(:)))%re.
-function ends_in_array_component(text,    at, character, depth, outline) {
+# An argument without the parentheses within its subscripts.
+function outline_of(text,    at, character, depth, outline) {
   for (at = 1; at <= length(text); at++) {
     character = substr(text, at, 1)
     if (character == "(") depth++
     if (depth <= 2) outline = outline character
     if (character == ")") depth--
   }
-  return outline ~ /% [a-z0-9_$]+\([^()]*(FULL|:)[^()]*\) INQUIRY_/
+  return outline
+}
+
+# True for w%z(:)%re, but not for w(:)%z%re or w%z(size(a(:)))%re.
+function ends_in_array_component(text) {
+  return outline_of(text) ~ /% [a-z0-9_$]+\([^()]*(FULL|:)[^()]*\) INQUIRY_/
 }
 
 function note_calls(line, unit,    call) {
@@ -88,7 +95,7 @@ function read_parse_tree(    line, words, count, unit, outermost, symbol, module
       note_attributes(symbol, line)
     } else if (match(line, /\([a-z][a-z0-9_$]* \([A-Z]/) && line !~ /CALL /) {
       note_attributes("%" substr(line, RSTART + 1, RLENGTH - 4), line)
-    } else if (line ~ /INQUIRY_/) {
+    } else if (line ~ /INQUIRY_|\) % /) {
       note_calls(line, unit)
     }
   }

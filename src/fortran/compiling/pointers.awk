@@ -11,6 +11,7 @@ BEGIN {
   harm["in line"] = "may be a buffer that gfortran packs in line"
   harm["whole"] = "may be a buffer under mpif.h"
   harm["name"] = "may be a buffer under an associate name"
+  harm["class"] = "may be passed for a polymorphic argument"
 }
 
 function has_gaps_as(kind, pointer) { return pointer " points to a component and " harm[kind] "; pass a copy" }
@@ -36,7 +37,7 @@ function note_pointing(kind, pointer) {
 }
 
 # Tracing needs the parse tree of most sources, so it is kept for the faults of old compilers.
-function is_traced(kind) { return version < 14 && kind != "in line" }
+function is_traced(kind) { return version < 14 && kind != "in line" && kind != "class" }
 
 function suspect_as(kind, name, text) {
   suspect(has_gaps_as(kind, name), text)
@@ -157,6 +158,7 @@ function note_handing_on(from, to) {
   if ((is_moved || is_aimed_at_part) && pointer !~ /^(parm|atmp|desc|class|cfi|D)\.|_data$/ && !(pointer in is_of_inner_block)) {
     note_pointing("name", pointer)
     note_pointing("in line", pointer)
+    note_pointing("class", pointer)
     # gfortran 12 then keeps the length of a whole element, so the library sees no gaps.
     if (is_moved) is_mistyped[pointer] = 1
   }

@@ -62,28 +62,37 @@ END {
   }
 }
 
-# ---- Components for polymorphic arguments. gfortran passes the whole elements of points%x, with the type of x.
+# ---- Components for polymorphic arguments. gfortran passes the whole elements of points%x, with the
+# type of x, and that often looks like `points` in the listing. Version 16 makes a copy if x is of an
+# intrinsic type. All ignore the gaps of a pointer to a component.
 
-$1 ~ /^class\.[0-9]+\._vptr$/ && match($NF, /__vtab_.*;/) { named_type[before($1, "._vptr")] = substr($NF, RSTART, RLENGTH) }
-$1 ~ /^class\.[0-9]+\._data$/ && match($NF, /parm\.[0-9]+/) && (name = substr($NF, RSTART, RLENGTH)) in is_of_derived_type {
-  passed_type[before($1, "._data")] = is_of_derived_type[name]
+/^ *struct __class_[^ ]*_[0-9]+_0[a-z]* class\.[0-9]+;$/ { is_class_array[before($NF, ";")] = 1 }
+$1 ~ /^class\.[0-9]+\._data(\.data)?$/ && $2 == "=" {
+  name = $NF
+  gsub(/.*[(*]|[);]/, "", name)
+  contents[before($1, "._data")] = variable_of(name)
 }
 
-# The table of a type with a very long name is named by a hash, which tells nothing.
-function has_other_type(name) {
-  return name in named_type && name in passed_type && passed_type[name] != "unknown" &&
-    named_type[name] !~ /^__vtab_[0-9A-F]+;$/ && !index(tolower(named_type[name]), "_" tolower(passed_type[name]) ";")
+function judge_polymorphic(call, place, name,    array, text, at, names) {
+  if (!(name in is_class_array) || (array = contents[name]) ~ /^atmp\./) return
+  wish("tree")
+  text = complaint(call, place, "a component for a polymorphic argument, or may point to one, for which gfortran" \
+    " passes other elements; pass a contiguous variable")
+  for (at = split(call names_in_tree[call], names, " "); at > 0; at--) {
+    if ((procedure, names[at], place) in is_given_a_component) break
+  }
+  if (at > 0 || array in has_gaps) print text
+  else if (array !~ /^(parm|D)\.|_data$/ && !is_allocatable(array)) suspect_pointer("class", array, text)
 }
 {
   for (nth = 1; select_call(nth); nth++) {
-    for (place = call_text ~ /class\./ ? split_arguments(call_text, arguments) : 0; place > 0; place--) {
-      if (!has_other_type(variable_of(arguments[place]))) continue
-      refuse(plain_name(callee), place, "a component for a polymorphic argument, for which gfortran passes other elements;" \
-        " pass a contiguous variable")
-    }
+    if (call_text !~ /class\./) continue
+    call = plain_name(callee)
+    sub(/.*\./, "", call)
+    for (place = split_arguments(call_text, arguments); place > 0; place--) judge_polymorphic(call, place, variable_of(arguments[place]))
   }
 }
-/^}/ { split("", named_type); split("", passed_type) }
+/^}/ { split("", is_class_array); split("", contents) }
 
 # ---- Copies that a call writes, but that gfortran never reads back
 
