@@ -35,7 +35,8 @@ foreach(name ${wrappers})
   install_link(bin ${name}.sluice ../${home}/bin/${name})
 endforeach()
 
-install(FILES ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-check.a DESTINATION ${home}/lib)
+install(FILES ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libsluice-check.a
+              ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libmpich.a DESTINATION ${home}/lib)
 
 if(SLUICE_FORTRAN)
   install(TARGETS mpichfort LIBRARY DESTINATION ${home}/lib)

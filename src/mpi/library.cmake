@@ -24,6 +24,10 @@ foreach(link libmpi.so.12 libmpi.so)
   file(CREATE_LINK libmpich.so.12 ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/${link} SYMBOLIC)
 endforeach()
 
+# A static link would otherwise go on to the system's MPICH. The linker reads this as a script.
+file(CONFIGURE OUTPUT ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libmpich.a
+     CONTENT "ASSERT(0, \"Sluice has no static library; link it without -static or -Bstatic\");\n")
+
 file(GLOB_RECURSE headers CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}
      ${PROJECT_SOURCE_DIR}/include/*.h)
 foreach(header ${headers})

@@ -122,6 +122,13 @@ class Wrappers(InFolder):
             self.assertIn(f"{self.prefix}/lib/libmpich.so.12", run("ldd", self.folder / "a.out").stdout)
             run(self.folder / "a.out")
 
+    def test_a_static_link_does_not_take_the_systems_mpich(self):
+        (self.folder / "a.c").write_text("#include <mpi.h>\nint main(void) { return MPI_Init(0, 0); }")
+        for options in ["-static"], ["-Wl,-Bstatic", "-lmpich", "-Wl,-Bdynamic"]:
+            linked = run(self.prefix / "bin/mpicc", "a.c", *options, cwd=self.folder, check=False)
+            self.assertNotEqual(linked.returncode, 0)
+            self.assertIn("Sluice has no static library", linked.stderr)
+
     def test_they_show_their_command(self):
         mpicc = BUILD / "bin/mpicc"
         self.assertRegex(run(mpicc, "-show", "-cc=clang", "a.c").stdout, r"^clang -I.* a.c .*-lmpich -lsluice-check$")
