@@ -63,8 +63,9 @@ struct Variable {
 std::optional<Words> command_from(const LoginVariables& names) {
   const Variable method(names.method), program(names.program);
   Variable options(names.options);
+  // Slurm sets this for srun in every allocation, and it stays if a script then chooses ssh.
+  std::erase(options.words, "--external-launcher");
   if (method && std::ranges::count(kSchedulers, method.words[0]) > 0) {
-    std::erase(options.words, "--external-launcher");  // Slurm sets this in every allocation
     if (program) program.refuse();
     if (options) options.refuse();
     return std::nullopt;

@@ -113,6 +113,11 @@ class Starting(ssh_hosts.SshTest):
         ):
             self.assert_placed(self.mpiexec("-hosts", A, env=variables), host)
 
+    def test_slurms_option_for_srun_is_not_given_to_ssh(self):
+        variables = {"I_MPI_HYDRA_BOOTSTRAP": "ssh",
+                     "I_MPI_HYDRA_BOOTSTRAP_EXEC_EXTRA_ARGS": "--external-launcher"}
+        self.assert_placed(self.mpiexec("-hosts", A, env=variables), "0")
+
     def test_other_mpis_ways_to_log_in_that_we_lack_are_refused(self):
         for variables in ({"HYDRA_LAUNCHER": "fork"}, {"OMPI_MCA_plm_rsh_agent": "ssh : rsh"},
                           {"HYDRA_BOOTSTRAP": "slurm", "HYDRA_LAUNCHER_EXTRA_ARGS": "--uid=x"}):
