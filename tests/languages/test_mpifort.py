@@ -94,6 +94,19 @@ class Compiling(JobTest):
                     self.object_of(text, level, compiler=(GFORTRAN, f"-I{BUILD}/include", *added)),
                 )
 
+    def test_the_notes_on_a_scalar_argument_change_no_instruction(self):
+        text = (
+            "subroutine s(n)\nuse mpi\nreal a(n), b(n)\ncall fill(n)\ncall random_number(a)\n"
+            "b = cshift(a + 1, 1)\ncall MPI_Isend(b, n, MPI_REAL, 0, 0, i, j, k)\nend\n"
+        )
+        for level in "-O2", "-Ofast":
+            listings = []
+            for choices in {}, {"compiler": (GFORTRAN, f"-I{BUILD}/include")}:
+                self.object_of(text, level, **choices)
+                listings.append(run("objdump", "-dr", "code.o", cwd=self.scratch).stdout)
+            self.assertIn("mpi_isend", listings[0])
+            self.assertEqual(*listings)
+
     def test_no_option_is_added_that_would_spoil_a_section_of_strings(self):
         (self.scratch / "strings.f90").write_text(
             "type list\ncharacter(:), allocatable :: names(:)\nend type\ntype(list) shots\n"

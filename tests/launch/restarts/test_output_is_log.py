@@ -5,6 +5,7 @@ import os
 
 from harness import SECRET, LaunchTest, wait_until
 from job_test import SLUICE, free_port
+from open_bug import open_bug
 
 FILTER = "touch ran; read word; echo $SLUICE_ATTEMPT $word; [ $SLUICE_ATTEMPT = 1 ] || kill -9 $$"
 BOTH_ATTEMPTS = ["0 record", "1 record"]
@@ -53,3 +54,8 @@ class OutputIsLog(LaunchTest):
         for device in "/dev/null", os.ttyname(terminal):
             for run in self.in_each_form(f"> {device}"):
                 self.assertEqual(run.code, 0, run.err)
+
+    @open_bug("filter-behind-2-to-1-counts-twice", "a success has a result twice")
+    def test_a_reader_that_picks_results_out_of_a_log_gets_each_once(self):
+        run = next(self.in_each_form("> >(grep record > out) 2>&1"))
+        self.assertTrue(run.code != 0 or len(self.results()) == 1, "a success has a result twice")

@@ -203,6 +203,14 @@ class UnderJoin(Table, ssh_hosts.HostsTest):
             self.assertEqual((report["exit_code"], report["attempts"], self.watch.code),
                              (143, 1, 1))
 
+    @open_bug("stopped-join-names-a-lost-machine", r"143 not found in \{1\}")
+    def test_the_users_sigterm_gives_the_own_code_of_a_program_that_quits_early(self):
+        self.check_users_sigterm(RESTART, [(STOPPABLE, "quits")])
+
+    @open_bug("stopped-join-names-a-lost-machine", r"\(143, 1, 1\) != \(143, 143, 1\)")
+    def test_the_users_sigterm_is_no_loss_of_a_machine_whose_program_dies_of_it(self):
+        self.check_users_sigterm(RESTART, [(STOPPABLE, "dies")])
+
     def test_a_shutdown_is_no_success_on_any_machine(self):
         self.check_shutdown_without_restarts()
 

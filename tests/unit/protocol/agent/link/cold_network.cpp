@@ -43,7 +43,8 @@ std::size_t ColdNetwork::Host::write(ConnectionId id, std::span<const ConstBytes
 
 void ColdNetwork::Host::send_datagram(NodeId peer, ConstBytes datagram) {
   Host& to = network.hosts[peer];
-  if (!network.passes_datagrams || network.is_cut(*this, to)) return;
+  const bool is_dropped = network.is_cut(*this, to) && !is_heard_in_a_cut && !to.hears_in_a_cut;
+  if (!network.passes_datagrams || is_dropped) return;
   to.unread.emplace_back([&to, bytes = std::vector(datagram.begin(), datagram.end())] {
     to.next_turn = to.network.now;
     to.machine.links().on_datagram(bytes, to.network.now);

@@ -48,6 +48,9 @@ class ColdNetwork {
     Time failed_at = kNever;
     Time opens_no_path_until{};
     Time cut_until{};  // packets from it and to it wait until then, on warm paths too
+    // A cut in one direction lets datagrams pass in the other. Connections need both.
+    bool hears_in_a_cut = false;
+    bool is_heard_in_a_cut = false;
     Time paused_until{};
     Time starved_until{};  // the end of its last pause that was a wait for a processor
     std::vector<std::function<void()>> unread;  // datagrams, and all that came in a pause

@@ -418,6 +418,20 @@ TEST(LinkVerdict, ShortWaitsOfEveryAgentForAProcessorChangeNoVerdictOnACut) {
   }
 }
 
+TEST(LinkVerdict, ShortWaitsOfEveryAgentForAProcessorChangeNoVerdictOnAOneWayCut) {
+  for (const NodeId victim : {0, 1, 17}) {
+    for (const bool is_inward : {true, false}) {
+      const auto crowd = [&](RunningJob& job, Duration) {
+        job.hosts[victim].is_heard_in_a_cut = is_inward;
+        job.hosts[victim].hears_in_a_cut = !is_inward;
+        for (const auto& host : job.hosts) job.starve(host.self, 300ms);
+      };
+      EXPECT_EQ(failed_after_cut(victim, 9500ms, true, crowd), 0u) << victim << ", " << is_inward;
+      EXPECT_EQ(failed_after_cut(victim, 11500ms, true, crowd), 20u) << victim << ", " << is_inward;
+    }
+  }
+}
+
 // The waits that do excuse one are an open bug: see journal/bugs/healed-cut-is-survived.md.
 TEST(LinkVerdict, ALongWaitForAProcessorExcusesNoCutThatAnotherMachineCanTime) {
   struct Case {
