@@ -692,22 +692,22 @@ The reviewer wrote neither the links nor these changes, and read every change to
 
 | | Change | Review |
 |---|---|---|
-| LC1 | The expected failure `what_our_mpicc_built_stays_ours_with_the_systems_folder_on_the_library_path` asked for a run on Sluice. Its replacement asks for a refusal, and for MPICH only on request. `mpi.Wrappers` expects `-lsluice-check` in the link line | Not yet reviewed |
+| LC1 | The expected failure `what_our_mpicc_built_stays_ours_with_the_systems_folder_on_the_library_path` asked for a run on Sluice. Its replacement asks for a refusal, and for MPICH only on request. `mpi.Wrappers` expects `-lsluice-check` in the link line | **As strict.** An independent tester read both. No rank runs on MPICH unasked, and the new test also covers `mpifort`, `LD_PRELOAD` and every way to build. It accepts a refusal where the old one wanted a run, which is the new rule. |
 
 ## NR90 to NR92, made strict again
 
 | | Change | Review |
 |---|---|---|
 | NR93 | `a_rerun_does_not_wait_behind_the_srun_of_a_killed_front` waits 45 s again (NR91) | **Restored.** The rerun [takes 39 s](bugs/slurm-rerun-waits-behind-orphaned-srun.md), nearly all of it timers. |
-| NR94 | The nine tests of NR92 stay beside few others. What a crowd did to them by chance is now [forced](steady-tests.md#a-cut-beside-a-starved-agent): three unit tests in virtual time, and an expected failure on real processes | Not reviewed yet. |
-| NR95 | `no_sender_starves` keeps its sleep (NR90), and [a test in virtual time](steady-tests.md#senders-that-had-not-run) has the old form: the same job and bound, with a collector that never slows down | It fails with two planted bugs that the test with real processes misses, one of which only a fast collector shows. It has no agents, lanes or threads. Not yet reviewed. |
-| SS1 | Two tests of `test_series.py` that let a step name a job now also play its task, and a new one has a script's step refused. The test of the only rank's death beside a slow agent has lost its `open_bug` mark | Not reviewed yet. The assertions are the same; [the rule has changed](bugs/series-in-one-step-mixes.md). |
+| NR94 | The nine tests of NR92 stay beside few others. What a crowd did to them by chance is now [forced](steady-tests.md#a-cut-beside-a-starved-agent): three unit tests in virtual time, and an expected failure on real processes | **It was looser for cuts in one direction,** so an independent tester added those beside the short waits, in virtual time. **It is still looser** in that the workloads of the nine meet no forced wait. The test of a short cut and a wait that add up has never failed, and proves little. |
+| NR95 | `no_sender_starves` keeps its sleep (NR90), and [a test in virtual time](steady-tests.md#senders-that-had-not-run) has the old form: the same job and bound, with a collector that never slows down | **As strict, together with the test of real processes.** An independent tester read both: the same senders, order, pools and bound. The author saw it fail with two planted bugs, one of which only a fast collector shows. Starvation by an agent or a lane, under a fast collector, would escape both. |
+| SS1 | Two tests of `test_series.py` that let a step name a job now also play its task, and a new one has a script's step refused. The test of the only rank's death beside a slow agent has lost its `open_bug` mark | **As strict.** An independent tester read them: the assertions are the same, and the new test refuses what [the old rule](bugs/series-in-one-step-mixes.md) let pass. |
 
 ## Changes made since 1a9e84fc
 
 | | Change | Verdict |
 |---|---|---|
-| OL1 | Seven tests that demanded exit code 1 after repeated output, and the expected failure of a filter that stamps its results, are replaced by `test_output_is_log.py`. The resumed program of `test_shared_files.py` now exits with 0. The launcher's harness declares every output a log | Not yet reviewed. The author: a file or pipe of results is now refused before any rank runs, which is stricter. With `2>&1` a repeat now exits with 0, which is looser, and [is the new rule](bugs/restart-repeats-output-that-differs.md). |
-| FK1 | In `test_procedures.py`, `test_across_sources.py` and `test_mpifort.py`, ten tests that let a copy pass for a procedure that waits, or whose pointer may have another target, now expect a refusal. The test of a wait for another request has lost its `open_bug` mark | Not reviewed yet. [The rule has changed](fortran-kept-arguments.md). The bodies are the same, and in the first two files each must also give the right data with the cure. |
-| FK2 | The library's tests of a request on the end of a copied component, and of a persistent send of a transpose in a procedure, now run only as MPICH's binaries, and expect `mpifort` to refuse. The comparison with gfortran's object passes `fill` a constant in place of a scalar argument | Not reviewed yet. The first two have the same assertions on the library, with fewer builds. **The last is looser:** a source that hands on a scalar argument now has notes. |
-| EV1 | Tests that sent SIGTERM to one machine of a `--join` follow [the new rule](bugs/eviction-under-join-ends-the-job.md). Four in `test_signals.py` and `test_ending.py` and three scenarios of the audit still signal one, and demand the same checkpoints with 75 and the machine's name. Those in `test_who_asked.py`, `test_wrapped_signals.py` and `test_join_restarts.py` signal all | Not reviewed yet. The old ones demanded the bug. One demand is weaker: with `--restarts`, ranks that end before `MPI_Finalize` give 143 and a watch 1, where both gave the rank's code. |
+| OL1 | Seven tests that demanded exit code 1 after repeated output, and the expected failure of a filter that stamps its results, are replaced by `test_output_is_log.py`. The resumed program of `test_shared_files.py` now exits with 0. The launcher's harness declares every output a log | **Stricter for a file or pipe of results,** which is refused before any rank runs. **It was looser with `2>&1`,** where a repeat gave 1 and now gives 0. An independent tester brought that demand back as an expected failure, and [reopened its bug](bugs/filter-behind-2-to-1-counts-twice.md). |
+| FK1 | In `test_procedures.py`, `test_across_sources.py` and `test_mpifort.py`, ten tests that let a copy pass for a procedure that waits, or whose pointer may have another target, now expect a refusal. The test of a wait for another request has lost its `open_bug` mark | **As strict.** An independent tester read them. The bodies are the same, each must be refused with its cause, and in the first two files the cure must give the right data. That legal calls are refused is [the new rule](fortran-kept-arguments.md), and an open bug. |
+| FK2 | The library's tests of a request on the end of a copied component, and of a persistent send of a transpose in a procedure, now run only as MPICH's binaries, and expect `mpifort` to refuse. The comparison with gfortran's object passes `fill` a constant in place of a scalar argument | **The first two are as strict:** the library has the same assertions, and what `mpifort` no longer builds must be refused. **The last was looser.** An independent tester added the old source again, whose object now has notes, and must have gfortran's instructions and relocations. |
+| EV1 | Tests that sent SIGTERM to one machine of a `--join` follow [the new rule](bugs/eviction-under-join-ends-the-job.md). Four in `test_signals.py` and `test_ending.py` and three scenarios of the audit still signal one, and demand the same checkpoints with 75 and the machine's name. Those in `test_who_asked.py`, `test_wrapped_signals.py` and `test_join_restarts.py` signal all | **As strict, but for one demand;** the old ones demanded the bug. With `--restarts`, after SIGTERM to all, ranks that end before `MPI_Finalize` no longer had to give their own code, an equal one from a watch, and no lost machine. An independent tester restored that as two expected failures of [a new open bug](bugs/stopped-join-names-a-lost-machine.md). |

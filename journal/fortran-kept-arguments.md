@@ -23,7 +23,7 @@ It excused one that might have waited, and gave up on a pointer that might have 
 | a note for every argument that is handed on | a source without any outside call got notes; what a source can settle by itself now stays in it |
 
 **Wrong guesses.** We took `class(*)` for one more way to lose a copy. That holds for `a + 1`. For `points%y`, gfortran 16 makes a copy, but 12 makes none: it passes the points' descriptor with the type of `y`, which is wrong without MPI too.
-The check compares those two types. It cannot if the type's name is so long that gfortran hashes it. And the parse tree shows a module's procedure pointer as `EXTERNAL`, with no word of a pointer.
+The first check compared those two types, and [missed most cases](bugs/fortran-component-for-a-polymorphic-argument.md). And the parse tree shows a module's procedure pointer as `EXTERNAL`, with no word of a pointer.
 
 **Cost.** A procedure that starts a request and waits for it [now refuses a copy](bugs/fortran-untaken-request-is-refused.md). Scalar arguments are followed too, so more sources have notes, and lose `-flto`.
 A source that passes on a pointer or an associate name for its dummy argument now gets `-fno-tree-pta`.

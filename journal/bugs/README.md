@@ -12,6 +12,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [In a Fortran binary that was built with MPICH, buffers that gfortran passes wrongly, such as transpose(points%x), move wrong data with no error](fortran-mpichs-binary-escapes-the-checks.md) | K4 | open |
 | [MPI_Aint_add keeps 32 bits in a binary that was built with MPICH's mpif.h](fortran-aint-add-truncates-in-mpich-binaries.md) | K5 | open |
 | [Machines of different `--join` jobs can form one, if the jobs have the same command and the same name](series-under-one-name-mixes.md) | K12 | open |
+| [With `2>&1`, a restarted filter's results count twice, and the job exits with 0](filter-behind-2-to-1-counts-twice.md) |  | open |
 | [Under `mpiexec` or `--no-mpi`, a very short program of another MPI behind `env -i` can run as separate jobs and exit with 0](short-foreign-program-runs-alone.md) | K10, K11 | open |
 | [Under other launchers, or on the system's MPICH, a dead filter kills its program](dead-filter-kills-program-elsewhere.md) | K26 | open |
 | [A program can replace a descriptor of ours between our check and our use](descriptor-replaced-between-check-and-use.md) | K20 | open |
@@ -81,6 +82,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under another launcher, `sluice status --watch` exits with 1 after a sound job](watch-fails-a-sound-hosted-job.md) |  | open |
 | [A clock that stands still makes a recovery's time too low](standing-clock-shortens-a-recovery.md) | K93 | open |
 | [Under `--join` without restarts, a shutdown gives the program's exit code if a rank aborts first](early-abort-hides-a-shutdown-under-join.md) |  | open |
+| [SIGTERM to all machines of a `--join --restarts` can be reported as the loss of one](stopped-join-names-a-lost-machine.md) |  | open |
 | [`sluice status --watch --join` exits with 1 when machine 0 is lost, though a spare saves the job](watch-gives-up-with-machine-zero.md) |  | open |
 | [A short cut of all of machine 0's children is laid to machine 0](rack-of-all-roots-children-blames-machine-0.md) |  | open |
 | [Under another launcher, the time limit is not named if a rank's handler exits](hosted-time-limit-blames-a-rank.md) |  | open |
@@ -90,6 +92,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A rank that computes for long between its calls stays on a busy core](computing-rank-stays-on-a-busy-core.md) |  | open |
 | [A kept SIGUSR1 is dropped if no agent ends its attempt in order](kept-request-dies-with-its-agents.md) |  | open |
 | [A Fortran request on the compiler's copy of points%x loses its data with no error, if its procedure could have waited for it](fortran-stack-copy-beside-a-wait.md) | K2 | fixed |
+| [`mpifort` let most components pass for a polymorphic argument, which then had other elements](fortran-component-for-a-polymorphic-argument.md) |  | fixed |
 | [`srun` exited with 0 after the last rank had crashed behind a wrapper](wrapped-crash-exits-0-under-srun.md) | K8 | fixed |
 | [A series of jobs within one Slurm step could mix](series-in-one-step-mixes.md) | K12 | fixed |
 | [No restart follows a shutdown that a rank answers first with MPI_Abort](abort-in-a-shutdown-is-not-restarted.md) |  | fixed |
@@ -154,7 +157,6 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under another launcher, a failed sync of the report's folder leaves a report of success](failed-sync-leaves-a-report-of-success.md) |  | fixed |
 | [A fetch into its own operand is wrong on one machine](fetch-into-its-own-operand-is-wrong.md) |  | fixed |
 | [`MPI_File_open` raised a floating-point exception](file-open-raises-inexact.md) |  | fixed |
-| [With `2>&1`, a restarted filter's results counted twice, and the job exited with 0](filter-behind-2-to-1-counts-twice.md) |  | fixed |
 | [A host that had finished let a rerun start beside another host's last process](finished-host-takes-the-sign-down-too-early.md) |  | fixed |
 | [A job that has finished in time exits with 124 or 143](finished-job-meets-its-time-limit.md) |  | fixed |
 | [A finished job ran again if an idle host shut down](finished-job-runs-again-after-a-shutdown.md) |  | fixed |
@@ -204,6 +206,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [In a heterogeneous Slurm allocation all ranks ran on its first part](heterogeneous-allocation-uses-one-part.md) |  | fixed |
 | [`-host localhost` before each of several programs was refused](host-for-each-program-is-now-refused.md) |  | fixed |
 | [A program that Sluice's `mpicc` had built could run on MPICH, and there each rank alone](mpicc-program-runs-on-mpich.md) |  | fixed |
+| [A static link took the system's MPICH, and Slurm's option for `srun` was given to ssh](static-link-and-slurms-option.md) |  | fixed |
 | [MPICH's variables for ssh and for ports were ignored](mpichs-ssh-options-are-ignored.md) |  | fixed |
 | [The shutdown of a job's only host gave exit code 0 if that host had two names](host-under-two-names-shuts-down-with-0.md) |  | fixed |
 | [Under another launcher, `SLUICE_TIME_LIMIT` did nothing](hosted-job-ignores-the-time-limit.md) |  | fixed |

@@ -1,0 +1,11 @@
+# SIGTERM to all machines of a `--join --restarts` can be reported as the loss of one
+
+**Found by.** The author of [the fix for evictions](eviction-under-join-ends-the-job.md), which brought it. Its reviewer listed it.
+
+**How it shows.** Every machine's `sluice run` gets SIGTERM, and a rank ends before `MPI_Finalize`. All exit with 143 and not with the rank's code, a watch exits with 1, and the report names one machine as lost. Nothing is restarted, and nothing exits with 0.
+
+**Cause.** The machines pool who had the signal only at the end of a sound job. After a failure each knows only of its own, which looks like an eviction.
+
+**Still open.** Pooling that record after a failure too would mend it.
+
+**Test.** The two expected failures of `UnderJoin` in `tests/launch/signals/test_who_asked.py`.
