@@ -34,7 +34,10 @@ CaNS, AxiSEM, SPECFEM3D and WaveQLab3D's solver still build. The other outside p
 | SIGTERM to two joined machines, 1 or 1.7 s apart; 5 s apart with a checkpoint of 8 s | 0 |
 | The same 5 s apart, with ranks that end at once | 75, as the manual says; with `--restarts`, 143 and no restart |
 | 30 random legal programs on 2 to 7 ranks, each with 750 collectives: `MPI_ROOT`, intercommunicators, empty parts, nonblocking ones in flight at a barrier, persistent ones never started | 0 |
+| One joined machine's reader asleep for 50 s, or a process left running there for 45 s, with and without `--restarts` | 0 on all, and whole output |
+| Nine common values of MPICH's, Intel's and Open MPI's variables for ssh and ports, on three hosts | 0 |
 | `mpicc -r` and then a link; `HYDRA_LAUNCHER=fork` without remote hosts | they work |
 
-Each ran once. Not tried: the watch of `srun` and the stop of its wrappers, beyond the reproductions; a range of ports; a keeper whose file system hangs.
+Each ran once. Not tried: the watch of `srun` and the stop of its wrappers, beyond the reproductions; a keeper whose file system hangs.
 Open MPI's default list `ssh : rsh` is refused with its cure if a site exports it. Taking the first program that exists would be kinder.
+The new test of cuts in one direction fails if pauses count from 0.2 s. Its network holds connections up both ways, and lets only datagrams pass in one.
