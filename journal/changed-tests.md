@@ -700,6 +700,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 |---|---|---|
 | NR93 | `a_rerun_does_not_wait_behind_the_srun_of_a_killed_front` waits 45 s again (NR91) | **Restored.** The rerun [takes 39 s](bugs/slurm-rerun-waits-behind-orphaned-srun.md), nearly all of it timers. |
 | NR94 | The nine tests of NR92 stay beside few others. What a crowd did to them by chance is now [forced](steady-tests.md#a-cut-beside-a-starved-agent): three unit tests in virtual time, and an expected failure on real processes | **It was looser for cuts in one direction,** so an independent tester added those beside the short waits, in virtual time. **It is still looser** in that the workloads of the nine meet no forced wait. The test of a short cut and a wait that add up has never failed, and proves little. |
+| NR96 | The nine tests of NR92 run both beside few others, and in the crowd as expected failures of [the open bug](bugs/healed-cut-is-survived.md) (`tests/fault/test_crowded.py`) | Not yet reviewed. |
 | NR95 | `no_sender_starves` keeps its sleep (NR90), and [a test in virtual time](steady-tests.md#senders-that-had-not-run) has the old form: the same job and bound, with a collector that never slows down | **As strict, together with the test of real processes.** An independent tester read both: the same senders, order, pools and bound. The author saw it fail with two planted bugs, one of which only a fast collector shows. Starvation by an agent or a lane, under a fast collector, would escape both. |
 | SS1 | Two tests of `test_series.py` that let a step name a job now also play its task, and a new one has a script's step refused. The test of the only rank's death beside a slow agent has lost its `open_bug` mark | **As strict.** An independent tester read them: the assertions are the same, and the new test refuses what [the old rule](bugs/series-in-one-step-mixes.md) let pass. |
 

@@ -280,3 +280,6 @@ So the inference above was right in kind, and the cause is wider than we thought
 | **force both sides of the line** | `LinkVerdict.*Processor*` demands the right verdict while every agent is starved for 0.3 s of each 0.5 s, and beside waits of 3 s outside the table. `an_agent_waits_for_a_processor_during_its_long_cut` starves a real agent under a quota, and is an expected failure of [the open bug](bugs/healed-cut-is-survived.md) |
 
 The first unit test fails if pauses count from 0.2 s, and the second if an excuse lasts 15 s. The third, of a short cut and a wait that add up, was never seen to fail: it passes even if peers ignore the excuse, as does the older test of that flag. So deleting the flag is worth a try. Its reviewer added cuts in one direction beside the short waits. The workloads of the nine meet no forced wait.
+
+So the nine also run in the crowd again, in `tests/fault/test_crowded.py`, with their first workloads and counts of processors, and under ASan too. There they carry the open bug's mark: a job that outlives its fault is the
+expected failure, and any other failure counts. Beside few others they still demand the error.

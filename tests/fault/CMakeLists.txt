@@ -83,3 +83,8 @@ set_tests_properties(
   fault.collectives.Fatal.cut_too_long
   fault.lanes.OnTheNetwork.a_cut_is_fatal_although_the_links_were_idle
   PROPERTIES PROCESSORS 6 LABELS whole_machine COST 0)
+sluice_job_tests(crowded Network 1)
+sluice_job_tests(crowded Congestion 1)
+sluice_job_tests(crowded LargeMessages 1)
+sluice_job_tests(crowded Collectives 3)
+sluice_job_tests(crowded Lanes 3)

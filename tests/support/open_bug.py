@@ -11,14 +11,14 @@ from job_test import SANITIZED
 MUST_SHOW = os.environ.get("TEST_OPEN_BUGS_MUST_SHOW") == "1"
 
 
-def open_bug(name, symptom):
+def open_bug(name, symptom, with_sanitizers=False):
     """The test is expected to fail, in words that match `symptom`. `name` is the bug's file in journal/bugs/.
 
     Any other failure is a failure. Many of these bugs depend on timing, so a run in which the bug does
     not show is only skipped. The test must not use subTest, whose failures go past this wrapper."""
 
     def mark(test):
-        @unittest.skipIf(SANITIZED, "open bugs are shown without sanitizers")
+        @unittest.skipIf(SANITIZED and not with_sanitizers, "open bugs are shown without sanitizers")
         @functools.wraps(test)
         def expect_failure(self):
             try:
