@@ -153,6 +153,7 @@ class NodeSupervisor {
   Duration elapsed_{};  // until the ranks' end
   bool is_user_waiting_ = false;
   bool failed_ = false;
+  Time failed_at_ = kNever;
   bool has_failed_in_termination_ = false;
   int interrupted_by_ = 0;  // the first signal that this process itself was sent
   const pid_t parent_ = getppid();

@@ -154,6 +154,13 @@ class Interrupts(LaunchTest):
         for run in runs:
             self.assert_fatal(run, "interrupted by SIGTERM", code=143 if run is runs[1] else 75)
 
+    def test_they_give_75_even_if_they_hear_only_of_the_failure(self):
+        """Before MPI_Init, no news of the signal itself is sent."""
+        runs = self.start_nodes(3, "-n", 3, "--grace", 1, "sh", "-c", "echo begun; exec sleep 100")
+        wait_until(lambda: all(run.out for run in runs), "the ranks")
+        os.kill(runs[1].pid, signal.SIGTERM)
+        self.assertEqual([run.code for run in runs], [75, 143, 75])
+
     def test_nohup_is_respected(self):
         run = self.start_command("nohup", SLUICE, "run", "-n", 2, subject(), "until", "stop")
         run.wait_ready(2)
