@@ -37,8 +37,10 @@ class Latch {
 // since reading it would hold up the program's next sends.
 bool can_stay_in_inbox(const PacketHeader& packet) {
   constexpr std::uint64_t kMostHaloBytes = 256 * kKiB;
+  if (packet.kind == PacketKind::kLead) return true;
   return packet.kind == PacketKind::kMessage &&
-         (packet.message_bytes() <= kMaxPayload || packet.message_bytes() > kMostHaloBytes);
+         (packet.has(kWithData) || packet.message_bytes() <= kMaxPayload ||
+          packet.message_bytes() > kMostHaloBytes);
 }
 
 }  // namespace

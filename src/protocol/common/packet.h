@@ -30,6 +30,11 @@ enum class PacketKind : std::uint8_t {
   kClearToSend,  // send message `id` up to byte `amount`, from the offset in the payload, if any
   kRecall,       // a path for large messages has opened: break off the chunks that were pulled
   kCancelAck,    // message `id` is forgotten here; `amount` is a CancelOutcome
+  // For data that goes to a collector ahead of its receive. See
+  // rank/channel/receiving/prefetcher.h.
+  kFetch,    // from the receiver: send all of message `id`, and keep it
+  kFetched,  // from the sender: the piece of that at offset `amount`
+  kLead,     // from the sender: the same unasked, of its next message, which has `sequence` bytes
   // For a piece of a large message that is read by RDMA. Its receiver numbers it, in `amount`.
   kExpose,   // from the receiver: register and tag the part of message `id` that the payload names
   kExposed,  // from the sender: where to read it, and its tag; or with no payload, a refusal
@@ -48,10 +53,12 @@ enum PacketFlag : std::uint8_t {
   kGranted = 1 << 2,     // has reserved slots, and cannot be rejected
   kTrimmed = 1 << 3,     // the payload was dropped on the way to a closed receiver
   kWantsAck = 1 << 4,    // the sender's program is waiting; if granted or offered, no ack is needed
-  kWithData = 1 << 5,    // query: include an eager message's data; offer, take: it was included
+  kWithData = 1 << 5,    // query: include an eager message's data; offer, take: it was included;
+                         // request-to-send: the payload ends with the data that its lead lacks
   kOneSend = 1 << 6,     // new-send notice: of this send only, and the next will be reported too
   kOneTag = kOneSend,    // grant: it ends before the first message with another tag
   kHasSerial = kOneSend,  // eager message: see PacketHeader::set_serial()
+  kRunAhead = kOneSend,   // clear-to-send, fetch: with kWithData, it gives the Invitation
   kLate = 1 << 7,  // it was fenced, and has arrived after the recovery that should have drained it
 };
 
@@ -61,6 +68,20 @@ enum class CancelOutcome : std::uint8_t {
   kWasInPool,
   kClaimed,  // by a matched probe; its receive has not begun, and will pull it in chunks
 };
+
+// What a collector lets a sender do with long messages, until its next clear-to-send or fetch.
+enum class Invitation : std::uint8_t {
+  kNone = 0,
+  kRunAhead = PacketFlag::kRunAhead,                 // copy them, so that their sends need not wait
+  kSendUnasked = PacketFlag::kRunAhead | kWithData,  // and send their data at once
+};
+inline std::uint8_t flags_of(Invitation invitation) {
+  return static_cast<std::uint8_t>(invitation);
+}
+inline Invitation invitation_in(std::uint8_t flags) {
+  if ((flags & kRunAhead) == 0) return Invitation::kNone;
+  return (flags & kWithData) != 0 ? Invitation::kSendUnasked : Invitation::kRunAhead;
+}
 
 // Whom a packet's arrival must wake.
 enum class Urgency : std::uint8_t {

@@ -45,6 +45,7 @@ struct Endpoint::Parts final : BulkPath::Owner {
   void on_finished_by_sender(RankId peer, std::uint32_t id) override {
     receiver.on_finished_by_sender(peer, id);
   }
+  bool is_worth_a_dial() const override { return !receiver.role().takes_what_comes(); }
   bool is_kept(RankId peer, std::uint32_t id) override { return sender.kept().find(peer, id); }
   bool send_packet(const PacketHeader& header, ConstBytes payload) override {
     return channels.send(channels.get(header.destination, lane_of(header.context)), header,
@@ -196,7 +197,12 @@ void Endpoint::Parts::on_packet(const PacketHeader& header, ConstBytes payload) 
     case PacketKind::kTake:
       sender.on_take(channel, header.id, header.has(kWithData));
       break;
+    case PacketKind::kFetch:
+      sender.on_invitation(channel, invitation_in(header.flags));
+      sender.on_fetch(channel, header.id);
+      break;
     case PacketKind::kClearToSend:
+      sender.on_invitation(channel, invitation_in(header.flags));
       sender.on_clear_to_send(channel, header.id, payload.empty() ? 0 : word_in(payload),
                               header.amount);
       break;

@@ -9,6 +9,19 @@
 #include "world/world.h"
 
 namespace sluice::sim {
+namespace {
+
+// Small jobs must have collectors too. Ranks need not agree on these.
+CollectorLimits choose_collector_limits(std::size_t max_payload, Random random) {
+  if (random.percent(30)) return {};
+  return {.least_senders = random.spread(1, 3),
+          .least_waiting_senders = random.spread(1, 4),
+          .longest_unasked = random.spread(max_payload, 16 * max_payload),
+          .longest_prefetched = random.spread(max_payload, 64 * max_payload),
+          .window_bytes = random.spread(max_payload, 64 * max_payload)};
+}
+
+}  // namespace
 
 Rank::Rank(World& world, RankId self)
     : world_(world),
@@ -47,6 +60,7 @@ EndpointConfig Rank::endpoint_config() {
       .channels_never_retired = scenario.search.cached_patterns % 4,
       .connections = scenario.has_connections ? &connections_ : nullptr,
       .bulk = scenario.bulk,
+      .collector = choose_collector_limits(scenario.max_payload, random_.fork()),
       .rdma = {.device = scenario.rdma.is_used ? &rdma_ : nullptr, .limits = scenario.rdma.limits},
       .on_out_of_memory = [] { throw; }};  // lets NeverThawed pass
 }

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/intrusive_list.h"
-#include "protocol/common/envelope.h"
+#include "protocol/common/packet.h"
 #include "protocol/rank/base/buffer.h"
 #include "protocol/rank/base/slot_arena.h"
 #include "protocol/rank/base/tagged_list.h"
@@ -53,9 +53,10 @@ struct OutgoingMessage {
   Transmission transmission;
   Stamp stamp = 0;
   Place place = Place::kUnsent;
-  bool rendezvous = false;
-  bool accepted = false;  // the receiver has its envelope, or has taken it
-  bool recalled = false;  // its receiver would rather fetch the rest than have it in chunks
+  bool rendezvous : 1 = false;
+  bool accepted : 1 = false;  // the receiver has its envelope, or has taken it
+  bool recalled : 1 = false;  // its receiver would rather fetch the rest than have it in chunks
+  Invitation invitation = Invitation::kNone;  // that it follows; then no path may read it
 
   TagKey tag_key() const { return {context, tag}; }
   // Whether it is a rendezvous that has no copy, so that a path may read the send's buffer.

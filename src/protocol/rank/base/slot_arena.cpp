@@ -25,11 +25,9 @@ SlotArena::SlotArena(Bytes memory)
 
 // The lowest free slots are always taken. That keeps the memory in use small and warm, and freed
 // neighbours merge by themselves, so runs stay long however long the job is.
-SlotIndex SlotArena::allocate(std::uint64_t payload_bytes) {
-  std::uint64_t missing = slots_for(payload_bytes);
-  SLUICE_CHECK(missing <= free());
-  used_ += static_cast<SlotIndex>(missing);
-  peak_ = std::max(peak_, used_);
+SlotIndex SlotArena::take(std::uint64_t missing, SlotIndex& count) {
+  SLUICE_CHECK(missing <= unallocated());
+  count += static_cast<SlotIndex>(missing);
   if (missing == 1) {
     const SlotIndex slot = lowest_free();
     if (slot / kWordBits == taken_.size()) taken_.push_back(0);
@@ -76,11 +74,11 @@ SlotIndex SlotArena::take_run(SlotIndex first, std::uint64_t at_most) {
   return end - first;
 }
 
-void SlotArena::release(SlotIndex chain) {
+void SlotArena::give_back(SlotIndex chain, SlotIndex& taken) {
   first_open_word_ = std::min<std::size_t>(first_open_word_, chain / kWordBits);
   if (chain != kNoSlot && table_[chain] == kNoSlot) {
     taken_[chain / kWordBits] &= ~bits(chain % kWordBits, 1);
-    --used_;
+    --taken;
     return;
   }
   while (chain != kNoSlot) {
@@ -90,7 +88,7 @@ void SlotArena::release(SlotIndex chain) {
       taken_[slot / kWordBits] &= ~bits(slot % kWordBits, count);
       slot += count;
     }
-    used_ -= run.slots;
+    taken -= run.slots;
     chain = run.next;
   }
 }

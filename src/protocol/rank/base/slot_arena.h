@@ -26,8 +26,11 @@ class SlotArena {
   explicit SlotArena(Bytes memory);
 
   std::uint64_t capacity() const { return capacity_; }
+  // Spare slots count as free, since their owner gives them up whenever they are needed.
   std::uint64_t used() const { return used_; }
   std::uint64_t free() const { return capacity_ - used_; }
+  std::uint64_t spare() const { return spare_; }
+  std::uint64_t unallocated() const { return free() - spare_; }
   std::uint64_t peak_bytes() const { return std::max(peak_, earlier_peak_) * kFootprint; }
   // The peak since this was last called.
   std::uint64_t take_recent_peak_bytes() {
@@ -35,8 +38,17 @@ class SlotArena {
     return std::exchange(peak_, used_) * kFootprint;
   }
 
-  SlotIndex allocate(std::uint64_t payload_bytes);
-  void release(SlotIndex chain);
+  // The slots must be unallocated.
+  SlotIndex allocate(std::uint64_t payload_bytes) {
+    const SlotIndex chain = take(slots_for(payload_bytes), used_);
+    peak_ = std::max(peak_, used_);
+    return chain;
+  }
+  void release(SlotIndex chain) { give_back(chain, used_); }
+  SlotIndex allocate_spare(std::uint64_t payload_bytes) {
+    return take(slots_for(payload_bytes), spare_);
+  }
+  void release_spare(SlotIndex chain) { give_back(chain, spare_); }
   void* head(SlotIndex chain) const { return slots_ + std::size_t{chain} * kSlotBytes; }
 
   // Calls visit(offset, piece) for each contiguous piece of the payload's first `bytes`.
@@ -65,6 +77,8 @@ class SlotArena {
     return {slots, table_[first + slots - 1]};
   }
 
+  SlotIndex take(std::uint64_t missing, SlotIndex& count);
+  void give_back(SlotIndex chain, SlotIndex& taken);
   SlotIndex lowest_free();
   SlotIndex take_run(SlotIndex first, std::uint64_t at_most);
 
@@ -74,6 +88,7 @@ class SlotArena {
   std::vector<std::uint64_t> taken_;  // a bit for each slot, as far as any has been needed
   std::size_t first_open_word_ = 0;
   SlotIndex used_ = 0;
+  SlotIndex spare_ = 0;
   SlotIndex peak_ = 0;
   SlotIndex earlier_peak_ = 0;
 };

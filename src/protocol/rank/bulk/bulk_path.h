@@ -40,6 +40,8 @@ class BulkPath {
     virtual SendRequest* find_exposed(RankId peer, std::uint32_t id) = 0;
     // Optional: the receiver has all of it. This may complete the send ahead of its release.
     virtual void on_fetched(RankId peer, std::uint32_t id) = 0;
+    // False for a rank that has too many senders to poll a connection to each.
+    virtual bool is_worth_a_dial() const { return true; }
     // Sends a packet of the path's own on the channel of the header's destination and context.
     // False if there is no room or the job is stopped; advance() is called again when that has
     // changed.

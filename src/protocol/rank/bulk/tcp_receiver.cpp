@@ -54,6 +54,7 @@ void TcpReceiver::note_unconnected(RankId peer, std::uint64_t bytes, Time now) {
     SLUICE_MARK("bulk: a message did not wait for a dial");
     return;
   }
+  if (!owner_.is_worth_a_dial()) return;
   std::uint64_t& unconnected = bytes_unconnected_[peer];
   unconnected += bytes;
   if (unconnected < limits_.bytes_worth_a_dial || !health_.may_try(peer, now)) return;

@@ -8,6 +8,7 @@
 #include "protocol/common/packet.h"
 #include "protocol/rank/bulk/bulk_limits.h"
 #include "protocol/rank/bulk/rdma/config.h"
+#include "protocol/rank/channel/collector_limits.h"
 
 namespace sluice {
 
@@ -35,6 +36,7 @@ struct EndpointConfig {
   std::size_t channels_never_retired = 1024;  // with no more than this, idle ones stay as they are
   RankConnections* connections = nullptr;  // without them, large messages cross machines in chunks
   BulkLimits bulk{};
+  CollectorLimits collector{};
   rdma::Config rdma{};         // it needs the connections too, to fall back on
   BulletinMemory bulletins{};  // without it, all collectives use messages
   // It must not return. Without it, the process aborts.

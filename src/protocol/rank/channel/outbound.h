@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "protocol/rank/base/requests.h"
 #include "protocol/rank/channel/flush.h"
@@ -179,15 +180,23 @@ class CancelRequests {
 // The rendezvous messages that the receiver has matched.
 class RendezvousState {
  public:
-  bool is_idle() const { return streaming_.empty() && releases_to_come_ == 0; }
+  bool is_idle() const { return streaming_.empty() && fetched_.empty() && releases_to_come_ == 0; }
 
  private:
   friend class Sender;
+
+  struct Progress {
+    std::uint32_t id = 0;
+    std::uint64_t sent_bytes = 0;
+  };
 
   MessageList streaming_;               // cleared to send, in the order in which they were
   std::uint64_t streamed_of_copy_ = 0;  // bytes, if the first of those is a copy
   std::uint64_t releases_to_come_ = 0;  // for sends that a path has completed already
   bool chunks_have_turn_ = false;       // before the channel's messages, when the path has room
+  Invitation invitation_ = Invitation::kNone;
+  Progress lead_;                  // of the oldest unsent message
+  std::vector<Progress> fetched_;  // by a collector, in that order
 };
 
 struct Outbound {

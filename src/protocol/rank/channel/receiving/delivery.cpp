@@ -24,10 +24,8 @@ void Delivery::from_packet(ReceiveRequest& receive, const Envelope& envelope, Co
 
 void Delivery::from_sender(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id,
                            std::uint64_t address) {
-  receive.matched = envelope;
-  receive.id = id;
-  receive.pulled_bytes = std::min(envelope.bytes, receive.buffer.bytes);
-  fetch(receive, address);
+  begin_fetch(receive, envelope, id);
+  if (!paths_.fetch(receive, address)) on_fetch_ended(receive);
 }
 
 void Delivery::from_senders_copy(ReceiveRequest& receive, const Envelope& envelope,
@@ -40,10 +38,12 @@ void Delivery::from_senders_copy(ReceiveRequest& receive, const Envelope& envelo
   channels_.note_output(channel);
 }
 
-void Delivery::fetch(ReceiveRequest& receive, std::uint64_t key) {
+void Delivery::begin_fetch(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id) {
+  receive.matched = envelope;
+  receive.id = id;
+  receive.pulled_bytes = std::min(envelope.bytes, receive.buffer.bytes);
   ++fetches_running_;
   ++channels_.get(receive.matched.source, lane_of(receive.matched.context)).in.delivery.on_paths_;
-  if (!paths_.fetch(receive, key)) on_fetch_ended(receive);
 }
 
 // The rest of the message is pulled in chunks. If there is no rest, the clear-to-send only releases
@@ -102,10 +102,16 @@ void Delivery::complete(ReceiveRequest& receive, const Envelope& envelope) {
   mark_done(receive);
 }
 
+std::uint8_t Delivery::invitation_for(const Channel& channel) const {
+  if (channel.lane != Lane::kProgram) return 0;
+  return flags_of(role_.invitation(port_.is_local(channel.peer)));
+}
+
 bool Delivery::send_due(Channel& channel) {
   DeliveryState& state = channel.in.delivery;
   for (auto& ids = state.releases_due_; !ids.empty(); ids.pop_back()) {
-    const PacketHeader release{.kind = PacketKind::kClearToSend, .id = ids.back()};
+    const PacketHeader release{
+        .kind = PacketKind::kClearToSend, .flags = invitation_for(channel), .id = ids.back()};
     if (!channels_.send(channel, release)) return false;
   }
   while (ReceiveRequest* receive = state.clear_to_send_due_.front()) {
@@ -114,6 +120,7 @@ bool Delivery::send_due(Channel& channel) {
     const bool resumes = needs_data && offset > 0;
     const bool is_urgent = needs_data || is_from_window_server(receive->matched);
     const PacketHeader header{.kind = PacketKind::kClearToSend,
+                              .flags = invitation_for(channel),
                               .urgency = is_urgent ? Urgency::kUrgent : Urgency::kNormal,
                               .id = receive->id,
                               .amount = needs_data ? receive->pulled_bytes : 0};
@@ -141,7 +148,7 @@ void Delivery::on_chunk(Channel& channel, const PacketHeader& header, ConstBytes
   if (header.has(kRendezvous)) {
     SLUICE_MARK("delivery: chunks were broken off for a path");
     const std::uint64_t key = word_in(data);
-    return fetch(state.awaiting_chunks_.pop_front(), key);
+    return from_sender(state.awaiting_chunks_.pop_front(), receive->matched, receive->id, key);
   }
   require_of_peer(data.size() <= receive->pulled_bytes - receive->arrived_bytes,
                   "chunk beyond what was cleared to send");

@@ -4,6 +4,7 @@
 #include "protocol/common/rank_counters.h"
 #include "protocol/rank/bulk/bulk_path.h"
 #include "protocol/rank/channel/channels.h"
+#include "protocol/rank/channel/receiving/collector_role.h"
 
 namespace sluice {
 
@@ -20,12 +21,13 @@ namespace sluice {
 class Delivery {
  public:
   Delivery(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths,
-           RankCounters& counters)
+           const CollectorRole& role, RankCounters& counters)
       : least_bulk_bytes_(config.bulk.least_bytes),
         release_delay_(config.bulk.release_delay),
         port_(port),
         channels_(channels),
         paths_(paths),
+        role_(role),
         counters_(counters) {}
 
   // A peer whose messages are long enough to be pushed may be worth a connection.
@@ -45,6 +47,8 @@ class Delivery {
     from_senders_copy(receive, envelope, id);
     receive.arrived_bytes = receive.pulled_bytes;
   }
+  // For a caller that brings the data itself, and then calls the second.
+  void begin_fetch(ReceiveRequest& receive, const Envelope& envelope, std::uint32_t id);
   void on_fetch_ended(ReceiveRequest& receive);
   // Asks the peer to break off the chunks that it still owes, so that a path can fetch the rest.
   void recall_chunks(RankId peer);
@@ -73,13 +77,14 @@ class Delivery {
   };
 
   void defer_release(Channel& channel, std::uint32_t id);
-  void fetch(ReceiveRequest& receive, std::uint64_t key);
+  std::uint8_t invitation_for(const Channel& channel) const;
 
   std::size_t least_bulk_bytes_;
   Duration release_delay_;
   Port& port_;
   Channels& channels_;
   const BulkPaths& paths_;
+  const CollectorRole& role_;
   RankCounters& counters_;
   std::uint64_t fetches_running_ = 0;
   std::vector<Release> deferred_;

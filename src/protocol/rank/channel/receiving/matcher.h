@@ -64,6 +64,7 @@ class Matcher {
   void release(UnexpectedMessage& message) { pool_.release(message.slots); }
 
   const SlotArena& pool() const { return pool_; }
+  SlotArena& pool() { return pool_; }
   std::uint64_t take_recent_peak_bytes() { return pool_.take_recent_peak_bytes(); }
 
  private:

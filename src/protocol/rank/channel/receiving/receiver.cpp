@@ -30,10 +30,13 @@ bool is_stand_in(const UnexpectedMessage& message) {
 
 Receiver::Receiver(const EndpointConfig& config, Port& port, Channels& channels,
                    const BulkPaths& paths)
-    : port_(port),
+    : least_long_bytes_(config.bulk.least_bytes),
+      port_(port),
       channels_(channels),
       matcher_(config.pool, channels),
-      delivery_(config, port, channels, paths, counters_),
+      role_(config),
+      delivery_(config, port, channels, paths, role_, counters_),
+      prefetcher_(config, matcher_.pool(), channels, delivery_, role_, counters_),
       episode_(config.recovery, port, counters_),
       demand_(port),
       grants_(matcher_.pool(), channels),
@@ -51,6 +54,8 @@ void Receiver::aim_at_probed_message(ReceiveRequest& receive) {
 
 [[gnu::always_inline]] inline void Receiver::post(ReceiveRequest& receive) {
   grants_.on_receive_started(receive.pattern);
+  role_.on_receive(receive.pattern);
+  prefetcher_.on_receive_started(receive.pattern);
   receive.entry.pattern = receive.pattern;
   if (!matcher_.sightings().empty()) [[unlikely]] {
     aim_at_probed_message(receive);
@@ -140,7 +145,8 @@ void Receiver::consume(UnexpectedMessage& message, ReceiveRequest& receive) {
     matcher_.copy_out(message, receive.buffer);
     delivery_.release_sender(receive, message.envelope, message.id);
   } else if (message.id != 0) {
-    delivery_.from_sender(receive, message.envelope, message.id, message.address);
+    if (!prefetcher_.deliver(receive, message))
+      delivery_.from_sender(receive, message.envelope, message.id, message.address);
   } else {
     matcher_.copy_out(message, receive.buffer);
     delivery_.complete(receive, message.envelope);
@@ -150,6 +156,7 @@ void Receiver::consume(UnexpectedMessage& message, ReceiveRequest& receive) {
 
 void Receiver::release(UnexpectedMessage& message) {
   if (is_stand_in(message)) --stand_ins_;
+  if (message.id != 0 && message.address != kEnclosed) prefetcher_.on_leaving(message);
   matcher_.release(message);
   check_shortage();
 }
@@ -183,22 +190,27 @@ void Receiver::cancel(ReceiveRequest& receive) {
   mark_done(receive);
 }
 
+void Receiver::on_probe_succeeded(const Pattern& pattern) {
+  grants_.on_probe_succeeded(pattern);
+  role_.on_receive(pattern);
+}
+
 std::optional<Envelope> Receiver::probe(const Pattern& pattern, WaitMode wait_mode) {
   if (postponed_.overlap(pattern)) return std::nullopt;
   if (const std::optional<Sighting> seen = matcher_.sightings().find_for_probe(pattern)) {
     if (pattern != seen->probed) search_.stop_probing(pattern);
-    grants_.on_probe_succeeded(pattern);
+    on_probe_succeeded(pattern);
     return seen->envelope;
   }
   if (const UnexpectedMessage* message = matcher_.earliest_unexpected(pattern)) {
     search_.stop_probing(pattern);
-    grants_.on_probe_succeeded(pattern);
+    on_probe_succeeded(pattern);
     matcher_.sightings().supersede(pattern);
     return message->envelope;
   }
   const std::optional<Offer> offer = search_.probe(pattern, wait_mode);
   if (!offer) return std::nullopt;
-  grants_.on_probe_succeeded(pattern);
+  on_probe_succeeded(pattern);
   matcher_.sightings().supersede(pattern);
   if (pattern.source == kAnySource) matcher_.sightings().add({pattern, offer->envelope, offer->id});
   return offer->envelope;
@@ -215,6 +227,7 @@ std::optional<ClaimedMessage> Receiver::claim(const Pattern& asked, WaitMode wai
   if (UnexpectedMessage* message = matcher_.earliest_unexpected(pattern)) {
     search_.stop_probing(pattern);
     grants_.on_receive_started(asked);
+    role_.on_receive(asked);
     matcher_.unlink(*message);
     if (message->id != 0) claims_.add(message->envelope.source, message->id);
     return ClaimedMessage{.envelope = message->envelope, .unexpected = message, .id = message->id};
@@ -222,6 +235,7 @@ std::optional<ClaimedMessage> Receiver::claim(const Pattern& asked, WaitMode wai
   const std::optional<Offer> offer = search_.claim(pattern, wait_mode);
   if (!offer) return std::nullopt;
   grants_.on_receive_started(asked);
+  role_.on_receive(asked);
   claims_.add(offer->envelope.source, offer->id);
   return ClaimedMessage{.envelope = offer->envelope, .id = offer->id};
 }
@@ -243,6 +257,14 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
       return search_.on_notice(channel, header);
     case PacketKind::kChunk:
       return delivery_.on_chunk(channel, header, payload);
+    case PacketKind::kFetched:
+      require_of_peer(channel.lane == Lane::kProgram, "fetched data of a collective");
+      return prefetcher_.on_fetched(header, payload);
+    case PacketKind::kLead:
+      require_of_peer(channel.lane == Lane::kProgram, "lead of a collective");
+      // Its envelope would be rejected.
+      if (channel.in.hold.is_held()) return void(counters_.bytes_resent += payload.size());
+      return prefetcher_.on_lead(header, payload);
     case PacketKind::kAckRequest:
       return owe_ack(channel, Urgency::kUrgent);
     case PacketKind::kCancel:
@@ -276,7 +298,9 @@ Pusher::Admission Receiver::on_pushed(const PushedEnvelope& pushed) {
                       .id = pushed.id};
   header.amount = envelope.bytes;
   header.set_stamp(envelope.stamp);
+  is_taking_push_ = true;
   on_message(channel, header, std::as_bytes(std::span(&Pusher::kKey, 1)));
+  is_taking_push_ = false;
   return in.hold.is_held() ? kRejected : kAccepted;
 }
 
@@ -291,6 +315,9 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
     return;
   }
   if (header.has(kWantsAck)) demand_.on_sender_waiting();
+  if ((header.has(kRendezvous) || payload.size() >= least_long_bytes_) &&
+      may_be_result(header.context))
+    role_.on_long_message(channel.peer, header.message_bytes(), prefetcher_.waiting_senders());
   delivery_.note_packet(header, payload);
 
   if (header.has(kGranted)) {
@@ -319,28 +346,48 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
 [[gnu::always_inline]] inline void Receiver::accept(Channel& channel, const PacketHeader& header,
                                                     ConstBytes payload, ReceiveRequest* receive) {
   channel.in.acks.accept(header.sequence);
+  if (header.has(kRendezvous)) return accept_rendezvous(channel, header, payload, receive);
   const Envelope envelope = header.envelope();
-  const bool is_eager = !header.has(kRendezvous);
-  const ConstBytes data = data_in(header, payload);
-  std::uint64_t address = 0;
-  if (!is_eager) address = data.empty() ? word_in(payload) : kEnclosed;
-  const bool has_data = is_eager || address == kEnclosed;
-  require_of_peer(!has_data || data.size() == envelope.bytes, "message of the wrong size");
-  require_of_peer(is_eager || SlotArena::slots_for(data.size()) == 1, "overfull envelope");
-
+  require_of_peer(payload.size() == envelope.bytes, "message of the wrong size");
   if (!receive) {
-    UnexpectedMessage& message = matcher_.store(channel, envelope, data);
-    message.id = is_eager ? 0 : header.id;
-    message.address = address;
-    message.serial = header.serial();
-    if (is_stand_in(message)) ++stand_ins_;
+    store(channel, envelope, payload).serial = header.serial();
     return;
   }
   matcher_.match(*receive, envelope);
-  if (is_eager) return delivery_.from_packet(*receive, envelope, data);
-  if (!has_data) return delivery_.from_sender(*receive, envelope, header.id, address);
+  delivery_.from_packet(*receive, envelope, payload);
+}
+
+void Receiver::accept_rendezvous(Channel& channel, const PacketHeader& header, ConstBytes payload,
+                                 ReceiveRequest* receive) {
+  const Envelope envelope = header.envelope();
+  const ConstBytes data = data_in(header, payload);
+  const bool is_unasked = header.has(kWithData);
+  const bool is_enclosed = !is_unasked && !data.empty();
+  const std::uint64_t address = is_enclosed ? kEnclosed : is_unasked ? 0 : word_in(payload);
+  require_of_peer(
+      is_unasked ? !data.empty() && data.size() <= envelope.bytes && may_be_result(envelope.context)
+                 : address != kEnclosed || data.size() == envelope.bytes,
+      "message of the wrong size");
+  require_of_peer(is_unasked || SlotArena::slots_for(data.size()) == 1, "overfull envelope");
+
+  if (!receive) {
+    UnexpectedMessage& message = store(channel, envelope, is_enclosed ? data : ConstBytes());
+    message.id = header.id;
+    message.address = address;
+    if (is_stand_in(message)) ++stand_ins_;
+    if (address != kEnclosed) prefetcher_.on_stored(message, data, !is_taking_push_);
+    return;
+  }
+  matcher_.match(*receive, envelope);
+  if (is_unasked && prefetcher_.deliver_unasked(*receive, header, data)) return;
+  if (address != kEnclosed) return delivery_.from_sender(*receive, envelope, header.id, address);
   receive->buffer.write(0, data.first(std::min<std::uint64_t>(data.size(), receive->buffer.bytes)));
   delivery_.release_sender(*receive, envelope, header.id);
+}
+
+UnexpectedMessage& Receiver::store(Channel& channel, const Envelope& envelope, ConstBytes data) {
+  prefetcher_.make_room(SlotArena::slots_for(data.size()));
+  return matcher_.store(channel, envelope, data);
 }
 
 void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes payload) {
@@ -354,6 +401,7 @@ void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes p
   }
   channels_.note_output(channel);
   channel.in.acks.on_rejection();
+  if (channel.lane == Lane::kProgram) prefetcher_.drop_lead(channel.peer);
   demand_.begin_shortage(matcher_.pool().used());
   episode_.on_held(channel, !header.has(kTrimmed) && !header.has(kLate));
   grants_.on_held(channel);
@@ -400,6 +448,7 @@ void Receiver::on_cancel_request(Channel& channel, std::uint32_t id, std::uint64
     release(*message);
   }
   if (id != 0) search_.on_left_backlog(channel, id);
+  if (id != 0) prefetcher_.drop_lead(channel.peer, id);
   matcher_.sightings().forget(channel.peer, id);
   channel.in.acks.owe_cancel_ack(id, outcome,
                                  /*takes=*/id != 0 && take_despite_cancel(channel, id));
@@ -450,8 +499,8 @@ bool Receiver::emit(Channel& channel) {
   Inbound& in = channel.in;
   const auto send = channels_.sending_on(channel);
   return in.hold.send_rejection(send) && search_.send_take(channel) && in.acks.send_take(send) &&
-         delivery_.send_due(channel) && in.hold.send_request(send) && in.acks.send_due(send) &&
-         in.flush.send_due(send);
+         delivery_.send_due(channel) && prefetcher_.send_due(channel) &&
+         in.hold.send_request(send) && in.acks.send_due(send) && in.flush.send_due(send);
 }
 
 void Receiver::describe(EndpointStatus& status, bool with_peers) const {

@@ -4,6 +4,7 @@
 #include "protocol/common/endpoint_status.h"
 #include "protocol/rank/channel/receiving/claims.h"
 #include "protocol/rank/channel/receiving/postponed_receives.h"
+#include "protocol/rank/channel/receiving/prefetcher.h"
 #include "protocol/rank/channel/receiving/search.h"
 
 namespace sluice {
@@ -14,6 +15,7 @@ namespace sluice {
 //
 //   Matcher     the posted queue, the unexpected queue and the pool
 //   Delivery    gets a matched message's bytes into its receive
+//   Prefetcher  brings long messages' data ahead of their receives, if the CollectorRole says so
 //   Episode     lists the held channels, and starts a recovery
 //   Grants      shares the pool's free slots among the held channels
 //   Search      finds messages for posted receives in the backlogs of held senders
@@ -57,6 +59,7 @@ class Receiver {
   // Returns true if that answered a probe, or posted a postponed receive.
   bool plan() {
     delivery_.advance();
+    prefetcher_.plan();
     bool has_news = (!episode_.held().empty() || closed_) && serve_held_channels();
     if (!postponed_.empty()) [[unlikely]] {
       has_news |= post_postponed();
@@ -66,13 +69,14 @@ class Receiver {
   }
   bool has_nothing_to_plan() const {
     return episode_.held_count() == 0 && !closed_ && !is_finalizing_ && postponed_.empty() &&
-           delivery_.deadline() == kNever;
+           delivery_.deadline() == kNever && prefetcher_.has_nothing_to_plan();
   }
   Time deadline() const;
   // Sends the replies and requests that the channel has due. False if the path filled first.
   bool emit(Channel& channel);
 
   PoolPressure pressure(bool program_is_away) const { return grants_.pressure(program_is_away); }
+  const CollectorRole& role() const { return role_; }
   RankCounters counters() const;
   std::uint64_t messages_delivered() const { return counters_.messages_delivered; }
   void describe(EndpointStatus& status, bool with_peers) const;
@@ -86,6 +90,10 @@ class Receiver {
   void on_message(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void accept(Channel& channel, const PacketHeader& header, ConstBytes payload,
               ReceiveRequest* receive);
+  void accept_rendezvous(Channel& channel, const PacketHeader& header, ConstBytes payload,
+                         ReceiveRequest* receive);
+  UnexpectedMessage& store(Channel& channel, const Envelope& envelope, ConstBytes data);
+  void on_probe_succeeded(const Pattern& pattern);
   void reject(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void on_backlog_size(Channel& channel, const BacklogSize& backlog);
   void on_grant_end(Channel& channel, const BacklogSize& backlog);
@@ -98,11 +106,14 @@ class Receiver {
   void answer_last_flushes();
   void publish_closed();
 
+  const std::size_t least_long_bytes_;
   Port& port_;
   Channels& channels_;
   RankCounters counters_;
   Matcher matcher_;
+  CollectorRole role_;
   Delivery delivery_;
+  Prefetcher prefetcher_;
   Episode episode_;
   PoolDemand demand_;
   std::uint64_t stand_ins_ = 0;  // envelopes in the pool for eager messages that it had no room for
@@ -110,6 +121,7 @@ class Receiver {
   Search search_;
   Claims claims_;
   PostponedReceives postponed_{matcher_.sightings()};
+  bool is_taking_push_ = false;  // its data is on its way already
   bool closed_ = false;
   bool is_finalizing_ = false;
   std::vector<Channel*> with_last_flush_;

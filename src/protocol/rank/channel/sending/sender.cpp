@@ -11,6 +11,7 @@ Sender::Sender(const EndpointConfig& config, Port& port, Channels& channels, con
       paths_(paths),
       max_payload_(config.max_payload),
       least_pushed_bytes_(config.bulk.least_bytes),
+      limits_(config.collector),
       kept_(config, channels) {}
 
 bool Sender::is_rendezvous(const SendRequest& send) const {
@@ -39,24 +40,30 @@ void Sender::start(SendRequest& send) {
   Outbound& out = channel.out;
   OutgoingMessage& message = send.message;
   describe_message(send);
-  if (message.bytes >= least_pushed_bytes_ && push(channel, send)) return;
+  const bool is_in_burst =
+      out.rendezvous.invitation_ != Invitation::kNone && out.queue.has_in_flight();
+  if (message.bytes >= least_pushed_bytes_ && !is_in_burst && push(channel, send)) return;
+  if (message.rendezvous) message.invitation = invitation_for(channel, send);
+  const bool is_invited = message.invitation != Invitation::kNone;
   // An eager message may be copied at any time, so no path may read its buffer.
-  if (message.rendezvous) paths_.expose(send);
+  if (message.rendezvous && !is_invited) paths_.expose(send);
   out.flush.note_message();
   if (send_at_once(channel, send)) return;
   out.queue.add(message);
   out.hold.note_new_send(message.tag_key());
 
   // The packet leaves first, so that making the copy adds nothing to its latency.
-  const bool copies = !message.rendezvous && kept_.copy_fits(send);
+  const bool copies =
+      message.rendezvous ? is_invited && can_run_ahead(send) : kept_.copy_fits(send);
   // But data with gaps is gathered only once, so there the packet is made from the copy.
   if (copies && send.data.layout && !out.hold.is_held()) kept_.copy(send);
   about_to_be_copied_ = copies ? &message : nullptr;
   if (!Channels::OutputQueue::is_listed(channel) && !emit(channel)) channels_.note_output(channel);
   about_to_be_copied_ = nullptr;
 
-  if (send.done || message.rendezvous) return;
+  if (send.done) return;
   if (copies) return kept_.copy(send);
+  if (message.rendezvous) return;
   if (send.room_for_copy) {
     kept_.copy(send);
   } else if (send.mode == SendMode::kBlocking) {
@@ -130,7 +137,10 @@ bool Sender::emit(Channel& channel) {
   bool& chunks_have_turn = out.rendezvous.chunks_have_turn_;
   for (int turns = 0; turns < 2; ++turns) {
     const std::uint64_t sent_before = channels_.packets_sent();
-    const bool finished = chunks_have_turn ? stream_chunks(channel) : send_messages(channel);
+    const bool finished =
+        chunks_have_turn
+            ? stream_chunks(channel) && (out.rendezvous.fetched_.empty() || send_fetched(channel))
+            : send_messages(channel);
     if (finished || channels_.packets_sent() != sent_before) chunks_have_turn = !chunks_have_turn;
     if (!finished) return false;
   }
@@ -154,7 +164,11 @@ bool Sender::transmit_unsent(Channel& channel) {
     const bool wants_ack = needs_ack && message == queue.newest_unsent();
     PacketHeader header{.kind = PacketKind::kMessage, .sequence = queue.next_sequence()};
     if (wants_ack) header.flags |= kWantsAck;
-    if (wants_ack || message->rendezvous) header.urgency = Urgency::kUrgent;
+    if (wants_ack || (message->rendezvous && program_waits)) header.urgency = Urgency::kUrgent;
+    if (message->invitation == Invitation::kSendUnasked) {
+      if (!send_lead(channel, *message)) return false;
+      header.flags |= kWithData;
+    }
     if (!send_message(channel, *message, header, !message->rendezvous)) return false;
 
     queue.transmit_oldest();
@@ -197,13 +211,15 @@ bool Sender::send_message(Channel& channel, OutgoingMessage& message, PacketHead
   }
   header.flags |= kRendezvous;
   header.id = kept_.give_id(channel, message);
-  const std::uint64_t key_of_copy = message.rendezvous ? Pusher::kKey : 0;
+  const std::uint64_t key_of_copy =
+      message.rendezvous && message.invitation == Invitation::kNone ? Pusher::kKey : 0;
   const std::uint64_t key = message.request ? message.request->bulk_key : key_of_copy;
   const bool encloses_data = header.kind == PacketKind::kMessage && fits_its_envelope(message);
-  const std::size_t enclosed = encloses_data ? message.bytes : 0;
+  std::size_t enclosed = encloses_data ? message.bytes : 0;
+  if (header.has(kWithData)) enclosed = message.bytes - lead_bytes(message);
   return channels_.send(channel, header, sizeof key + enclosed, [&](Bytes payload) {
     std::memcpy(payload.data(), &key, sizeof key);
-    if (encloses_data) kept_.read(message, 0, payload.subspan(sizeof key));
+    if (enclosed > 0) fill(channel, message, message.bytes - enclosed, payload.subspan(sizeof key));
   });
 }
 
@@ -215,8 +231,8 @@ bool Sender::fits_its_envelope(const OutgoingMessage& message) const {
          message.bytes < least_pushed_bytes_;
 }
 
-inline void Sender::fill(const Channel& channel, const OutgoingMessage& message,
-                         std::uint64_t offset, Bytes payload) {
+void Sender::fill(const Channel& channel, const OutgoingMessage& message, std::uint64_t offset,
+                  Bytes payload) {
   constexpr std::size_t kLongPayloadBytes = 16 * kKiB;
   const SendRequest* const send = message.request;
   if (payload.size() < kLongPayloadBytes || !send || send->displaced_copy || send->data.layout) {

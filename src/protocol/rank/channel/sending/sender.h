@@ -1,5 +1,6 @@
 // The sending half of every channel. sender.cpp has the open channel, sender_backlog.cpp the held
-// one, sender_push.cpp the messages that bypass it, and sender_cancel.cpp the cancelling of a send.
+// one, sender_push.cpp the messages that bypass it, sender_collector.cpp the data that goes ahead
+// of its receive, and sender_cancel.cpp the cancelling of a send.
 #pragma once
 
 #include "protocol/rank/channel/sending/kept_messages.h"
@@ -42,6 +43,10 @@ class Sender {
   void on_take(Channel& channel, std::uint32_t id, bool had_data);
   void on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t offset,
                         std::uint64_t end);
+  void on_invitation(Channel& channel, Invitation invitation) {
+    channel.out.rendezvous.invitation_ = invitation;
+  }
+  void on_fetch(Channel& channel, std::uint32_t id);
   void on_recall(Channel& channel);
   void on_fetched(RankId peer, std::uint32_t id);
   void announce_pushes(RankId peer);
@@ -76,6 +81,14 @@ class Sender {
   void fill(const Channel& channel, const OutgoingMessage& message, std::uint64_t offset,
             Bytes payload);
 
+  Invitation invitation_for(const Channel& channel, const SendRequest& send) const;
+  bool can_run_ahead(const SendRequest& send) const;
+  std::uint64_t lead_bytes(const OutgoingMessage& message) const;
+  bool send_lead(Channel& channel, OutgoingMessage& message);
+  bool send_fetched(Channel& channel);
+  bool send_pieces(Channel& channel, const OutgoingMessage& message, PacketHeader header,
+                   std::uint64_t& offset, std::uint64_t end);
+
   void on_accepted(Channel& channel, OutgoingMessage& message);
   void on_cancel_too_late(OutgoingMessage& message, bool is_claimed);
   bool reopen_handed_over(SendRequest& send);
@@ -87,6 +100,7 @@ class Sender {
   const BulkPaths& paths_;
   std::size_t max_payload_;
   std::size_t least_pushed_bytes_;
+  CollectorLimits limits_;
   KeptMessages kept_;
   IntrusiveList<Channel, &Channel::unacknowledged> unacknowledged_;
   const OutgoingMessage* about_to_be_copied_ = nullptr;

@@ -10,8 +10,11 @@ namespace sluice::testing {
 
 class Side : private Port {
  public:
-  explicit Side(RankId self, std::int32_t ranks = 2, std::size_t pool_bytes = kSmallestPool)
-      : pool_(pool_bytes), endpoint({.self = self, .ranks = ranks, .pool = pool_}, *this) {}
+  explicit Side(RankId self, std::int32_t ranks = 2, std::size_t pool_bytes = kSmallestPool,
+                std::size_t send_area_bytes = 0)
+      : pool_(pool_bytes),
+        send_area_(send_area_bytes),
+        endpoint({.self = self, .ranks = ranks, .pool = pool_, .send_area = send_area_}, *this) {}
 
   // These are false if there was nothing to do.
   bool pass_to(Side& other) {
@@ -47,6 +50,7 @@ class Side : private Port {
   Time now() const override { return clock; }
 
   std::vector<std::byte> pool_;
+  std::vector<std::byte> send_area_;
   std::vector<std::byte> payload_;
   std::vector<std::pair<PacketHeader, std::vector<std::byte>>> sent_;
 

@@ -1,0 +1,27 @@
+// The numbers behind a collector's long messages. Only tests depart from the defaults.
+#pragma once
+
+#include "protocol/rank/base/window_traffic.h"
+
+namespace sluice {
+
+// Not the messages of collectives, whose contexts are odd, nor those of windows.
+inline bool may_be_result(ContextId context) {
+  return context % 2 == 0 && context != kWindowContext;
+}
+
+struct CollectorLimits {
+  // A rank that receives by wildcards is a collector once so many peers send it long messages.
+  // Fewer are better served by connections.
+  std::size_t least_senders = 4;
+  // Any rank is one if the long messages of so many peers await its receives at once. That is more
+  // than a stencil has neighbours.
+  std::size_t least_waiting_senders = 27;
+  // A message up to this size may be sent unasked, and one up to that may be fetched ahead.
+  std::size_t longest_unasked = kMiB;
+  std::size_t longest_prefetched = 8 * kMiB;
+  // How far a collector that receives by wildcards fetches ahead. More would leave the caches.
+  std::size_t window_bytes = 16 * kMiB;
+};
+
+}  // namespace sluice

@@ -1,0 +1,69 @@
+// Whether this rank collects long messages from many senders. A wrong guess costs only time.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "protocol/rank/channel/endpoint_config.h"
+
+namespace sluice {
+
+// A rendezvous costs a round trip. Neighbours hide that with a connection, but a collector has too
+// many senders, and takes their messages one after another. So it fetches their data ahead (see
+// prefetcher.h), and invites them to help. All of that follows from this one judgement.
+class CollectorRole {
+ public:
+  explicit CollectorRole(const EndpointConfig& config)
+      : limits_(config.collector), is_possible_(!config.rdma.device) {
+    recent_senders_.reserve(limits_.least_senders);
+  }
+
+  // For a receive, or a probe that has succeeded.
+  void on_receive(const Pattern& pattern) {
+    if (!may_be_result(pattern.context)) return;
+    wildcards_.note(pattern.source == kAnySource);
+  }
+  void on_long_message(RankId sender, std::uint64_t bytes, std::size_t waiting_senders) {
+    const bool is_new = std::erase(recent_senders_, sender) == 0;
+    recent_senders_.push_back(sender);
+    const bool are_many = is_new && recent_senders_.size() >= limits_.least_senders;
+    if (are_many) recent_senders_.erase(recent_senders_.begin());
+    many_senders_.note(are_many);
+    many_waiting_.note(waiting_senders >= limits_.least_waiting_senders);
+    bytes_until_trusted_ -= std::min(bytes_until_trusted_, bytes);
+  }
+  // Data that came unasked has found no room. That may waste only a small share of the traffic.
+  void on_data_wasted(std::uint64_t bytes) {
+    constexpr std::uint64_t kBytesPerWastedByte = 16;
+    bytes_until_trusted_ += kBytesPerWastedByte * bytes;
+  }
+
+  bool takes_what_comes() const { return is_possible_ && wildcards_ && many_senders_; }
+  bool is_collector() const { return takes_what_comes() || (is_possible_ && many_waiting_); }
+
+  Invitation invitation(bool is_local) const {
+    if (takes_what_comes() && bytes_until_trusted_ == 0) return Invitation::kSendUnasked;
+    return is_collector() && !is_local ? Invitation::kRunAhead : Invitation::kNone;
+  }
+
+ private:
+  // Whether something has held at any of the last so many occasions.
+  template <int kOccasions>
+  class Lately {
+   public:
+    void note(bool holds) { left_ = holds ? kOccasions : std::max(left_ - 1, 0); }
+    explicit operator bool() const { return left_ > 0; }
+
+   private:
+    int left_ = 0;
+  };
+
+  const CollectorLimits limits_;
+  const bool is_possible_;  // RDMA reads need neither the sender nor a copy
+  Lately<64> wildcards_;    // outlasts the receives of a halo
+  Lately<1024> many_senders_, many_waiting_;
+  std::vector<RankId> recent_senders_;  // all different, the latest last
+  std::uint64_t bytes_until_trusted_ = 0;
+};
+
+}  // namespace sluice

@@ -1,0 +1,176 @@
+// A collector's long messages, with round trips counted in place of time.
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <map>
+
+#include "side.h"
+
+namespace sluice::testing {
+namespace {
+
+constexpr std::size_t kLong = 100 * kKiB;
+
+class Collector : public ::testing::Test {
+ protected:
+  void start_job(RankId senders, std::size_t pool_bytes) {
+    senders_ = senders;
+    sides_.emplace_back(0, senders + 1, pool_bytes);
+    for (RankId rank = 1; rank <= senders; ++rank)
+      sides_.emplace_back(rank, senders + 1, kSmallestPool, 8 * kMiB);
+    sent_.resize(senders + 1);
+  }
+
+  SendRequest& send(RankId sender, std::size_t bytes, SendMode mode = SendMode::kBlocking) {
+    std::vector<std::byte>& data = sent_[sender].emplace_back(bytes);
+    for (std::size_t at = 0; at < bytes; at += 61) data[at] = std::byte(at + sends_.size());
+    sends_.push_back({.data = {data.data(), bytes}, .mode = mode});
+    sides_[sender].endpoint.start(sends_.back());
+    return sends_.back();
+  }
+  void send_from_all(int each, std::size_t bytes, SendMode mode = SendMode::kBlocking) {
+    for (RankId sender = 1; sender <= senders_; ++sender) {
+      for (int i = 0; i < each; ++i) send(sender, bytes, mode);
+    }
+  }
+
+  void round_trip() {
+    ++round_trips;
+    for (Side& side : sides_) side.pass_on([&](RankId other) -> Side& { return sides_[other]; });
+    sides_[0].endpoint.pump();
+  }
+
+  // It must get its sender's oldest message, or as much of that as fits.
+  void receive(RankId source = kAnySource, std::size_t room = 2 * kMiB) {
+    std::vector<std::byte> buffer(room);
+    ReceiveRequest request{.pattern = {.source = source}, .buffer = {buffer.data(), room}};
+    sides_[0].endpoint.start(request);
+    sides_[0].endpoint.pump();
+    for (int tries = 0; !request.done && tries < 10; ++tries) round_trip();
+    SLUICE_CHECK(request.done);
+    const std::vector<std::byte>& data =
+        sent_[request.matched.source][received_[request.matched.source]++];
+    EXPECT_EQ(request.matched.bytes, data.size());
+    EXPECT_EQ(std::memcmp(buffer.data(), data.data(), std::min(room, data.size())), 0);
+  }
+  void receive_all(int each) {
+    for (int i = 0; i < each * senders_; ++i) receive();
+  }
+
+  void invite_senders() {
+    send_from_all(1, kLong);
+    receive_all(1);
+    round_trip();
+    round_trips = 0;
+  }
+  RankCounters counters() const { return sides_[0].endpoint.counters(); }
+
+  int round_trips = 0;
+  RankId senders_ = 0;
+  std::deque<Side> sides_;
+
+ private:
+  std::vector<std::deque<std::vector<std::byte>>> sent_;
+  std::map<RankId, std::size_t> received_;
+  std::deque<SendRequest> sends_;
+};
+
+TEST_F(Collector, ABurstOfLongMessagesSharesItsRoundTrips) {
+  start_job(8, 16 * kMiB);
+  send_from_all(10, kLong);
+  receive_all(10);
+  EXPECT_LE(round_trips, 2);
+  EXPECT_EQ(counters().bytes_resent, 0);
+}
+
+TEST_F(Collector, SoDoesOneThatIsReceivedByRankAndExceedsThePool) {
+  start_job(40, 4 * kMiB);
+  send_from_all(4, kLong);
+  for (RankId sender = 1; sender <= senders_; ++sender) {
+    for (int i = 0; i < 4; ++i) receive(sender);
+  }
+  EXPECT_LE(round_trips, 16);
+}
+
+TEST_F(Collector, AnInvitedSenderWaitsForNothingAtAnySize) {
+  start_job(4, 16 * kMiB);
+  invite_senders();
+  for (const std::size_t bytes : {kMaxPayload + 1, 2 * kMaxPayload - 8, 2 * kMaxPayload, kMiB}) {
+    EXPECT_TRUE(send(1, bytes).done);
+    send(1, 8);
+    round_trips = 0;
+    receive();
+    receive();
+    EXPECT_EQ(round_trips, 1) << bytes;
+  }
+}
+
+TEST_F(Collector, ASynchronousSendStillWaitsForItsReceive) {
+  start_job(4, 16 * kMiB);
+  invite_senders();
+  const SendRequest& synchronous = send(1, kLong, SendMode::kSynchronous);
+  for (int i = 0; i < 3; ++i) round_trip();
+  EXPECT_FALSE(synchronous.done);
+  round_trips = 0;
+  receive();
+  EXPECT_EQ(round_trips, 0);
+  round_trip();
+  EXPECT_TRUE(synchronous.done);
+}
+
+TEST_F(Collector, AShortBufferGetsTheStartOfUnaskedData) {
+  start_job(4, 16 * kMiB);
+  invite_senders();
+  for (const std::size_t room : {std::size_t{1}, 20 * kKiB, kLong - 1}) {
+    send(1, kLong);
+    receive(kAnySource, room);
+  }
+}
+
+TEST_F(Collector, DataGivesWayToMessagesThatNeedThePool) {
+  start_job(4, 4 * kMiB);
+  invite_senders();
+  send_from_all(8, kLong);
+  round_trip();
+  send_from_all(100, 8 * kKiB);
+  round_trip();
+  EXPECT_EQ(counters().messages_rejected, 0);
+  EXPECT_GT(counters().bytes_resent, 2 * kMiB);
+  receive_all(108);
+}
+
+TEST_F(Collector, SendersWhoseDataFoundNoRoomAskFirstForAWhile) {
+  start_job(4, 2 * kMiB);
+  invite_senders();
+  const auto waste_of_a_late_step = [&] {
+    const std::uint64_t before = counters().bytes_resent;
+    send_from_all(10, kLong);
+    round_trip();
+    receive_all(10);
+    round_trip();
+    return counters().bytes_resent - before;
+  };
+  EXPECT_GT(waste_of_a_late_step(), kMiB);
+  EXPECT_EQ(waste_of_a_late_step(), 0);
+}
+
+TEST_F(Collector, AMessageCanBeCancelledAfterItsDataHasCome) {
+  start_job(4, 16 * kMiB);
+  invite_senders();
+  SendRequest& cancelled = send(1, kLong);
+  round_trip();
+  sides_[1].endpoint.cancel(cancelled);
+  for (int i = 0; i < 4; ++i) round_trip();
+  EXPECT_TRUE(cancelled.done && cancelled.cancelled);
+  EXPECT_FALSE(sides_[0].endpoint.probe({}));
+}
+
+TEST_F(Collector, AFewSendersAreNotInvited) {
+  start_job(3, 16 * kMiB);
+  invite_senders();
+  EXPECT_FALSE(send(1, kLong).done);
+  receive();
+}
+
+}  // namespace
+}  // namespace sluice::testing
