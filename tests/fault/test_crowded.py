@@ -1,5 +1,5 @@
-"""The faults that heal after 11.5 s, once more among all the other tests. On a crowded host an agent
-may wait for a processor, and the job may then outlive the fault. Any other failure counts."""
+"""The faults that heal after 11.5 s, once more among all the other tests. On a crowded host an
+agent may wait for a processor, and the job may then outlive the fault. Any other failure counts."""
 
 import test_collectives
 import test_congestion
