@@ -1,6 +1,8 @@
 """The faults that heal after 11.5 s, once more among all the other tests. On a crowded host an
 agent may wait for a processor, and the job may then outlive the fault. Any other failure counts."""
 
+import subprocess
+
 import test_collectives
 import test_congestion
 import test_lanes
@@ -8,7 +10,8 @@ import test_large_messages
 import test_network
 from open_bug import open_bug
 
-may_outlive_it = open_bug("healed-cut-is-survived", "never told|timed out after",
+# A job that has failed, and has left a survivor untold, has not outlived its fault.
+may_outlive_it = open_bug("healed-cut-is-survived", r"(?s)\A(?!.*job-fatal error).*never told",
                           with_sanitizers=True)
 
 
@@ -55,4 +58,7 @@ class Collectives(test_collectives.Fatal):
 class Lanes(test_lanes.OnTheNetwork):
     @may_outlive_it
     def test_a_cut_is_fatal_although_the_links_were_idle(self):
-        super().test_a_cut_is_fatal_although_the_links_were_idle()
+        try:
+            super().test_a_cut_is_fatal_although_the_links_were_idle()
+        except subprocess.TimeoutExpired:
+            self.fail(f"a machine was never told\n{self.log()}")
