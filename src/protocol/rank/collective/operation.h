@@ -140,6 +140,11 @@ class Operation {
   }
   // Goes on among some of the members, under the same tag.
   void use_team(const Team& team) { team_ = &team; }
+  // For two parts of an algorithm that run at once. It holds for transfers that start from now on.
+  bool has_second_tag() const { return !Team::is_of_a_series(serial_.tag); }
+  void switch_tags() {
+    if (has_second_tag()) serial_.tag ^= static_cast<Tag>(Team::kSecondTags);
+  }
   // For lengths that only the ranks of one part of the algorithm know. No transfer may be pending.
   Stamp stamp() const { return stamp_; }
   void restore_stamp(Stamp earlier) { stamp_ = earlier; }

@@ -80,10 +80,14 @@ class Team {
   [[nodiscard]] bool take_seat(Bulletins& bulletins);
   Seat* seat() const { return seat_.get(); }
 
+  // So far above an operation's tag lies a second one of its own. A series has none.
+  static constexpr std::uint32_t kSecondTags = 1U << 29;
+  static bool is_of_a_series(Tag tag) { return tag >= static_cast<Tag>(kTagsOfEachKind); }
+
   // Members start their operations in the same order, so they agree on these numbers.
   Serial next_operation() {
     const std::uint32_t number = operations_++;
-    return {static_cast<Tag>(number % kTagsOfEachKind), number, history_};
+    return {static_cast<Tag>(number % kSecondTags), number, history_};
   }
   // For the newest operation, if it has not begun and never will.
   void take_back_operation() { --operations_; }
@@ -104,17 +108,21 @@ class Team {
   // For the operations and series from now on.
   void set_history(Stamp history) { history_ = history; }
 
-  // Whether an uneven alltoall shortly before this operation had many long blocks. Only blocking
-  // operations may use these, since only they end in the same order on all members.
-  bool was_dense_before(std::uint32_t number) const {
-    return last_dense_ && number - *last_dense_ < tuning_.run_ahead;
-  }
+  // Whether an uneven alltoall shortly before this operation had many long blocks, or a rank with
+  // many of any length. Only blocking operations may use these, since only they end in the same
+  // order on all members.
+  bool was_dense_before(std::uint32_t number) const { return is_recent(last_dense_, number); }
+  bool was_busy_before(std::uint32_t number) const { return is_recent(last_busy_, number); }
   void note_dense(std::uint32_t number) const { last_dense_ = number; }
+  void note_busy(std::uint32_t number) const { last_busy_ = number; }
   RepeatedSums& sums() const { return sums_; }
 
  private:
   static constexpr std::uint32_t kTagsOfEachKind = 1U << 30;
 
+  bool is_recent(std::optional<std::uint32_t> earlier, std::uint32_t number) const {
+    return earlier && number - *earlier < tuning_.run_ahead;
+  }
   RankRange side_range(bool lower) const {
     return lower ? RankRange{0, boundary_} : RankRange{boundary_, size()};
   }
@@ -134,6 +142,7 @@ class Team {
   std::uint32_t series_ = 0;
   Stamp history_ = 0;
   mutable std::optional<std::uint32_t> last_dense_;
+  mutable std::optional<std::uint32_t> last_busy_;
   mutable RepeatedSums sums_;
 };
 

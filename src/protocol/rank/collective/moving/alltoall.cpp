@@ -4,6 +4,7 @@
 #include "protocol/rank/collective/moving/empty_blocks.h"
 #include "protocol/rank/collective/moving/parcels.h"
 #include "protocol/rank/collective/moving/spread.h"
+#include "protocol/rank/collective/reducing/carrying.h"
 #include "protocol/rank/collective/reducing/lengths.h"
 #include "protocol/rank/collective/run_ahead.h"
 #include "protocol/rank/collective/transfers.h"
@@ -66,20 +67,46 @@ Step alltoall_bundled(Operation& op, const Blocks& input, const Blocks& output) 
 }
 
 // At each shift every rank has a different target, so nobody is swamped.
-Step alltoall_direct(Operation& op, const Blocks& input, const Blocks& output, bool skips_empty) {
-  const bool may_be_short = !output.is_uniform();
+class Shifts {
+ public:
+  enum class Wanted : std::uint8_t { kAll, kFilled, kEmpty };
+
+  Shifts(const Operation& op, const Blocks& input, const Blocks& output)
+      : self_(op.self()), size_(op.size()), input_(input), output_(output) {}
+
+  // Returns how many transfers it has started, which is at most two.
+  int start(Transfers& transfers, int shift, Wanted wanted) const {
+    const auto is_wanted = [&](const Blocks& blocks, int peer) {
+      return wanted != (blocks.partition().bytes(peer) > 0 ? Wanted::kEmpty : Wanted::kFilled);
+    };
+    const int source = (self_ + size_ - shift) % size_;
+    const int target = (self_ + shift) % size_;
+    const bool receives = is_wanted(output_, source);
+    const bool sends = is_wanted(input_, target);
+    if (receives) transfers.receive(source, output_.block(source), !output_.is_uniform());
+    if (sends) transfers.send_own(target, input_.block(target));
+    return receives + sends;
+  }
+
+ private:
+  int self_;
+  int size_;
+  const Blocks& input_;
+  const Blocks& output_;
+};
+
+// The filled blocks of the shifts below `first_untouched` are on their way already.
+Step alltoall_direct(Operation& op, const Blocks& input, const Blocks& output,
+                     bool skips_empty = false, int first_untouched = 1) {
+  using enum Shifts::Wanted;
+  const Shifts shifts(op, input, output);
   Transfers transfers(op, 2 * op.tuning().window);
   transfers.wait_for_receivers();
-  for (int shift = 1; shift < op.size(); ++shift) {
-    const int source = (op.self() + op.size() - shift) % op.size();
-    const int target = (op.self() + shift) % op.size();
-    const bool receives = !skips_empty || output.partition().bytes(source) > 0;
-    const bool sends = !skips_empty || input.partition().bytes(target) > 0;
-    if (receives || sends) co_await transfers.room_for(2);
-    if (receives) transfers.receive(source, output.block(source), may_be_short);
-    if (sends) transfers.send_own(target, input.block(target));
+  for (int shift = skips_empty ? first_untouched : 1; shift < op.size(); ++shift) {
+    co_await transfers.room_for(2);
+    shifts.start(transfers, shift, skips_empty ? kFilled : shift < first_untouched ? kEmpty : kAll);
   }
-  op.copy_own(input.block(op.self()), output.block(op.self()), may_be_short);
+  op.copy_own(input.block(op.self()), output.block(op.self()), !output.is_uniform());
   co_await transfers.finish();
 }
 
@@ -108,6 +135,40 @@ Step alltoall_in_place(Operation& op, const Blocks& blocks, bool skips_empty) {
   co_await transfers.finish();
 }
 
+// A block with data must go whatever the census finds, so the first ones do not wait for it.
+Step alltoall_with_census(Operation& op, const Blocks& input, const Blocks& output) {
+  BlockCensus census(op, input, output);
+  const Step adding_up = census.add_up(op);  // chosen while no rank has begun, so alike on all
+  const bool is_in_place = &input == &output;
+  const int window = op.has_second_tag() && !is_in_place ? op.tuning().window : 0;
+  Transfers early(op, 2 * window + 1);
+  early.wait_for_receivers();
+  int shift = 1;
+  op.switch_tags();
+  for (int started = 0; started < 2 * window && shift < op.size(); ++shift) {
+    started += Shifts(op, input, output).start(early, shift, Shifts::Wanted::kFilled);
+  }
+  op.switch_tags();
+  co_await adding_up;
+  op.switch_tags();
+  const bool skips_empty = op.is_sound() && census.ends_agree();
+  if (op.is_sound() && op.is_blocking() && census.has_busy_rank()) op.team().note_busy(op.number());
+  if (is_in_place) {
+    co_await alltoall_in_place(op, output, skips_empty);
+  } else {
+    co_await alltoall_direct(op, input, output, skips_empty, shift);
+  }
+  co_await early.finish();
+}
+
+// Where parcels are possible, a census is faster only if carriers add it up, and blocks are few. No
+// rank can tell alone that they are, so the team goes by its last.
+bool takes_census(const Operation& op, const Blocks& input, const Blocks& output) {
+  if (output.is_uniform()) return false;
+  if (!can_go_as_parcels(op, input, output)) return op.size() >= op.tuning().window;
+  return has_carriers(op.team()) && !op.team().was_busy_before(op.number());
+}
+
 }  // namespace
 
 Step alltoall(Operation& op, const Blocks& input, const Blocks& output) {
@@ -116,16 +177,15 @@ Step alltoall(Operation& op, const Blocks& input, const Blocks& output) {
     co_return;
   }
   op.decline_to_meet();
+  if (takes_census(op, input, output)) {
+    co_await alltoall_with_census(op, input, output);
+    co_return;
+  }
   if (can_go_as_parcels(op, input, output)) {
     co_await alltoall_as_parcels(op, input, output);
     co_return;
   }
   co_await limit_run_ahead(op);
-  bool skips_empty = false;
-  if (!output.is_uniform() && op.size() >= op.tuning().window) {
-    co_await agree_on_empty_blocks(op, input, output, skips_empty);
-    if (!op.is_sound()) co_return;  // and so do all the others
-  }
   if (is_worth_bundling(op, output)) {
     co_await alltoall_bundled(op, input, output);
     co_return;
@@ -140,9 +200,9 @@ Step alltoall(Operation& op, const Blocks& input, const Blocks& output) {
   if (may_go_by_sites && are_worth_bundling_by_sites(op, output)) {
     co_await alltoall_by_sites(op, input, output);
   } else if (&input == &output) {
-    co_await alltoall_in_place(op, output, skips_empty);
+    co_await alltoall_in_place(op, output, /*skips_empty=*/false);
   } else {
-    co_await alltoall_direct(op, input, output, skips_empty);
+    co_await alltoall_direct(op, input, output);
   }
 }
 

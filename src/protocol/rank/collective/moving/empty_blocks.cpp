@@ -6,25 +6,36 @@
 namespace sluice::collective {
 namespace {
 
-using Fingerprint = std::uint64_t;
+// The parcels' own writes take about as long as this many more.
+constexpr int kMostShortCrossings = 2;
 
-Fingerprint fingerprint_of(int source, int destination) {
-  return scrambled(static_cast<Fingerprint>(source) << 32 | static_cast<Fingerprint>(destination));
+std::uint64_t fingerprint_of(int source, int destination) {
+  return scrambled(static_cast<std::uint64_t>(source) << 32 |
+                   static_cast<std::uint64_t>(destination));
 }
 
 }  // namespace
 
-Step agree_on_empty_blocks(Operation& op, const Blocks& input, const Blocks& output, bool& agree) {
-  Fingerprint unmatched = 0;
+BlockCensus::BlockCensus(const Operation& op, const Blocks& input, const Blocks& output) {
+  auto& [unmatched, busy_ranks] = totals_;
+  const RankRange site = op.team().site(op.team().own_site());
+  int blocks = 0;
+  int short_crossings = 0;
   for (int peer = 0; peer < op.size(); ++peer) {
     if (peer == op.self()) continue;
-    if (input.partition().bytes(peer) > 0) unmatched += fingerprint_of(op.self(), peer);
     if (output.partition().bytes(peer) > 0) unmatched -= fingerprint_of(peer, op.self());
+    const std::uint64_t bytes = input.partition().bytes(peer);
+    if (bytes == 0) continue;
+    unmatched += fingerprint_of(op.self(), peer);
+    ++blocks;
+    short_crossings += bytes <= op.tuning().message_cost_bytes && !site.contains(peer);
   }
-  const View view(reinterpret_cast<std::byte*>(&unmatched), sizeof unmatched);
-  AddingWords adding;
-  co_await allreduce(op, view, view, adding);
-  agree = unmatched == 0;
+  busy_ranks = short_crossings > kMostShortCrossings || blocks > op.size() / 2;
+}
+
+Step BlockCensus::add_up(Operation& op) {
+  const View view(reinterpret_cast<std::byte*>(totals_.data()), sizeof totals_);
+  return allreduce(op, view, view, adding_);
 }
 
 }  // namespace sluice::collective

@@ -1,15 +1,30 @@
 // Whether an uneven alltoall may leave out its empty blocks.
 //
 // Neither end of a block can tell alone that the other has nothing, or no room. But a message for
-// every block grows with the square of the team, however few are in use. So the ranks first sum up
-// a fingerprint of the blocks that they send, less those that they expect.
+// every block grows with the square of the team, however few are in use. So the ranks sum up a
+// fingerprint of the blocks that they send, less those that they expect.
 #pragma once
 
+#include <array>
+
 #include "protocol/rank/collective/operation.h"
+#include "protocol/rank/collective/reducing/reduction.h"
 
 namespace sluice::collective {
 
-// Gives every rank the same answer, which is wrongly true once in 2^64 times.
-Step agree_on_empty_blocks(Operation& op, const Blocks& input, const Blocks& output, bool& agree);
+class BlockCensus {
+ public:
+  BlockCensus(const Operation& op, const Blocks& input, const Blocks& output);
+
+  Step add_up(Operation& op);
+  // After that these give every rank the same answer. The first is wrongly true once in 2^64 times.
+  bool ends_agree() const { return totals_[0] == 0; }
+  // Some rank sends so many blocks that its writes take longer than parcels would.
+  bool has_busy_rank() const { return totals_[1] != 0; }
+
+ private:
+  std::array<std::uint64_t, 2> totals_{};
+  AddingWords adding_;
+};
 
 }  // namespace sluice::collective

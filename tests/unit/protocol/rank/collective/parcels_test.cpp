@@ -69,6 +69,57 @@ TEST(Parcels, ArriveWhateverEachEndTakesTheLengthToBe) {
   }
 }
 
+JobPlan with_carriers(JobShape shape) {
+  return {.shape = shape,
+          .tuning = {.ranks_spin = true, .sums_before_carriers = 1},
+          .has_bulletins = true};
+}
+
+// With a narrow window, only some of a rank's blocks go before the census ends.
+TEST(BlocksBesideACensus, ArriveWhateverEachEndTakesTheLengthToBe) {
+  constexpr std::array<std::size_t, 3> kWords{0, 1, kLong};
+  for (unsigned seed = 1; seed <= 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const int ranks = 5 + static_cast<int>(seed) / 2;
+    JobPlan plan = with_carriers({ranks, 2 + static_cast<int>(random() % (ranks - 1))});
+    plan.seed = seed;
+    plan.tuning.window = 1 + static_cast<int>(random() % 3);
+    if (seed % 2 == 0) plan.tuning.send_mode = SendMode::kSynchronous;
+    TestJob job(plan);
+    ASSERT_TRUE(job.run(barrier));
+    for (const int mistakes : {0, 1, 5, 0}) {
+      std::vector<std::size_t> sent(1UL * ranks * ranks);
+      for (int block = 0; block < 3 * ranks; ++block) {
+        sent[random() % sent.size()] = kWords[random() % kWords.size()];
+      }
+      std::vector<std::size_t> expected = sent;
+      for (int change = 0; change < mistakes; ++change) {
+        (change % 2 == seed % 3 % 2 ? expected : sent)[random() % sent.size()] = random() % 2;
+      }
+      ASSERT_NO_FATAL_FAILURE(run_uneven(
+          job, [&](int source, int target) { return sent[source * ranks + target]; },
+          [&](int source, int target) { return expected[source * ranks + target]; }));
+    }
+  }
+}
+
+TEST(BlocksBesideACensus, CrossTogetherWithItUntilARankHasMany) {
+  JobPlan plan = with_carriers({16, 4});
+  plan.counts_crossings = true;
+  TestJob job(plan);
+  ASSERT_TRUE(job.run(barrier));
+  const Lengths ring = [](int source, int target) {
+    return target == (source + 1) % 16 ? kLong : 0;
+  };
+  run_uneven(job, ring, ring);
+  EXPECT_EQ(job.traffic().crossings, 1);
+  EXPECT_EQ(job.traffic().messages_between_machines, 4U * 3 + 4);
+  run_uneven(job, all_of(1), all_of(1));
+  run_uneven(job, all_of(1), all_of(1));
+  EXPECT_EQ(job.traffic().messages_between_machines, 4U * 3);
+}
+
 TEST(Parcels, TakeAsFewMessagesAsABarrier) {
   for (const JobShape& shape : {JobShape{8, 4}, {32, 4}, {15, 5}, {16, 16}, {60, 30}}) {
     TestJob job({shape});
