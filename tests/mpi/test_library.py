@@ -229,7 +229,11 @@ class CollectiveLeftovers(unittest.TestCase):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "all-starts-refused")
 
     def test_a_rank_does_not_get_the_data_of_another_root(self):
-        sluice_run(4, "--local-nodes", "2", BUILD / "tests/mpi/collective_leftovers", "skipped-root")
+        result = sluice_run(4, "--local-nodes", "2", BUILD / "tests/mpi/collective_leftovers",
+                            "skipped-root", check=False)
+        # Only MPI_Finalize says this, which all ranks reach only if their checks have held.
+        self.assertIn("job-fatal error: the ranks disagreed about the root", result.stderr)
+        self.assertEqual(result.returncode, 1)
 
     def test_ranks_that_are_refused_alike_go_on(self):
         sluice_run(2, BUILD / "tests/mpi/collective_leftovers", "all-refused")

@@ -136,7 +136,10 @@ static void mixed_forms(void) {
              ? MPI_Comm_idup(WORLD, &made[1], &request)
              : MPI_Comm_idup_with_info(WORLD, MPI_INFO_NULL, &made[1], &request)) == MPI_SUCCESS);
   CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS);
-  CHECK(broadcasts() >= 2);
+  for (int round = 0; round < 3; ++round) {
+    value = rank == 0 ? round : -1;
+    CHECK(MPI_Bcast(&value, 1, MPI_INT, 0, WORLD) == MPI_SUCCESS && value == round);
+  }
   for (int index = 0; index < 2; ++index) MPI_Comm_free(&made[index]);
 }
 
