@@ -68,6 +68,7 @@ int Runtime::world_rank() const { return parts_->attachment.world_rank(); }
 bool Runtime::ranks_spin() const {
   return parts_->attachment.facts().cores != shm::CoreSupply::kShort;
 }
+bool Runtime::reorders_grids() const { return parts_->attachment.facts().job.reorders_grids; }
 bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
 Runtime::Moment Runtime::moment_without_news() const {
   return parts_->engine.moment_without_news();

@@ -38,6 +38,7 @@ class Runtime {
   int world_rank() const;
   // Whether this machine's ranks have cores of their own, and so spin before they sleep.
   bool ranks_spin() const;
+  bool reorders_grids() const;
 
   // After a job-fatal error the runtime never touches a request or a buffer again, so pending ones
   // may be destroyed, outside a Call too. The launcher prints the cause; ranks need not.

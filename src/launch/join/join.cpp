@@ -35,6 +35,7 @@ std::map<std::string, std::string> terms_of(const RunOptions& options) {
           {"--recovery", name_of(job.recovery, kRecoveryNames)},
           {"--bulk", name_of(job.bulk)},
           {"--silence-limit", job.silence_limit.text()},
+          {"--reorder", name_of(job.reorders_grids, kSwitchNames)},
           {"--routing", name_of(job.routing, kRoutingNames)},
           {"--tree-radix", std::to_string(job.tree_radix)},
           {"--library", name_of(options.library, kLibraryNames)}};

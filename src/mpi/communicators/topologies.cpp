@@ -1,10 +1,11 @@
-// Cartesian grids. Ranks are never reordered.
+// Cartesian grids.
 #include <algorithm>
 #include <array>
 #include <numeric>
 
 #include "mpi/communicators/balanced_factors.h"
 #include "mpi/communicators/communicators.h"
+#include "mpi/communicators/grid_order.h"
 #include "mpi/entry.h"
 
 namespace sluice::mpi {
@@ -91,6 +92,18 @@ int* output_for(const Dimensions& dimensions, int* array, int room, const char* 
   return required_array(array, count_of(dimensions), what).data();
 }
 
+// The parent's rank for each point of the grid.
+std::vector<int> ranks_for(const Dimensions& dimensions, bool may_reorder) {
+  if (may_reorder && runtime().reorders_grids()) {
+    std::vector<int> sizes(dimensions.size());
+    std::ranges::transform(dimensions, sizes.begin(), &Dimension::size);
+    return places_in_blocks(sizes);
+  }
+  std::vector<int> ranks(points_in(dimensions));
+  std::iota(ranks.begin(), ranks.end(), 0);
+  return ranks;
+}
+
 Ref<Communicator> create_grid(const char* name, Communicator& parent, std::vector<int> ranks,
                               const Dimensions& dimensions) {
   for (int& rank : ranks) rank = parent.group().world_rank(rank);
@@ -126,13 +139,10 @@ SLUICE_MPI(Dims_create)(int points, int count, int sizes[]) {
 }
 
 SLUICE_MPI(Cart_create)
-(MPI_Comm comm, int count, const int sizes[], const int periodic[], int /*reorder*/,
- MPI_Comm* result) {
+(MPI_Comm comm, int count, const int sizes[], const int periodic[], int reorder, MPI_Comm* result) {
   return create_communicator(__func__, comm, result, [&](const char* name, Communicator& parent) {
     const Dimensions dimensions = checked_grid(parent, count, sizes, periodic);
-    std::vector<int> ranks(points_in(dimensions));
-    std::iota(ranks.begin(), ranks.end(), 0);
-    return create_grid(name, parent, std::move(ranks), dimensions);
+    return create_grid(name, parent, ranks_for(dimensions, reorder != 0), dimensions);
   });
 }
 
@@ -159,8 +169,11 @@ SLUICE_MPI(Cart_sub)(MPI_Comm comm, const int keep[], MPI_Comm* result) {
 SLUICE_MPI(Cart_map)(MPI_Comm comm, int count, const int sizes[], const int periodic[], int* rank) {
   return enter(__func__, comm, [&] {
     const Communicator& parent = Communicator::from(comm);
-    const int points = points_in(checked_grid(parent, count, sizes, periodic));
-    required(rank, "rank") = parent.rank() < points ? parent.rank() : MPI_UNDEFINED;
+    const std::vector<int> ranks =
+        ranks_for(checked_grid(parent, count, sizes, periodic), /*may_reorder=*/true);
+    const auto own = std::ranges::find(ranks, parent.rank());
+    required(rank, "rank") =
+        own == ranks.end() ? MPI_UNDEFINED : static_cast<int>(own - ranks.begin());
   });
 }
 
