@@ -138,6 +138,8 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [vain-polls](vain-polls.md) | repeating an `MPI_Test` or `MPI_Iprobe` without the lock |
 | [survey-fourth-pass](survey-fourth-pass.md) | the last rows under half the peers' speed, the floors under them, and where the survey stands |
 | [bulletins](bulletins.md) | collectives within a machine in shared memory, with no messages; dropping the couriers; a reduce-scatter among few machines |
+| [carriers](carriers.md) | a short sum that crosses between machines once or twice; the square tree; a sparse alltoall beside its census |
+| [reordered-grids](reordered-grids.md) | blocks for `MPI_Cart_create` that do not depend on the placement, and why they are a choice |
 | [copies-in-a-machine](copies-in-a-machine.md) | two copies after all, and when a peer is hurried |
 | [gpu-buffers](gpu-buffers.md) | CUDA's memory as one more layout, noticing the driver, and naming an unreadable buffer |
 | [windows](windows.md) | one-sided communication on ordinary messages, its speed, and other people's tests |

@@ -6,8 +6,8 @@ from job_test import JobTest, sluice_run
 
 
 class ReorderedGrids(JobTest):
-    def ranks_by_rows(self, reorder, nodes, **options):
-        command = sluice_run("mpi/reordered_grid", reorder, ranks=17, local_nodes=nodes, **options)
+    def ranks_by_rows(self, asks, nodes, **options):
+        command = sluice_run("mpi/reordered_grid", asks, ranks=17, local_nodes=nodes, **options)
         output = subprocess.check_output(command, stdin=subprocess.DEVNULL, text=True, timeout=100)
         return list(map(int, output.split()))
 
