@@ -53,6 +53,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [cold-start](cold-start.md) | starting on a network that is slow to open its paths |
 | [link-mac](link-mac.md) | what authenticates a frame, and what that costs |
 | [link-tcp-settings](link-tcp-settings.md) | congestion control and the least timeout |
+| [nudges](nudges.md) | a short frame behind a lost last segment, so that no step waits for TCP's timer |
 
 | MPI | |
 |---|---|

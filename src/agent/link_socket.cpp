@@ -25,6 +25,13 @@ void set_option(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof value);
 }
 
+int option_of(int socket, int level, int option) {
+  int value = 0;
+  socklen_t length = sizeof value;
+  getsockopt(socket, level, option, &value, &length);
+  return value;
+}
+
 bool allows_our_buffer(const char* limit_file) {
   long limit = 0;
   std::ifstream(limit_file) >> limit;
@@ -55,7 +62,9 @@ void prepare_link_socket(int socket) {
   if (fix_send_buffer) set_option(socket, SOL_SOCKET, SO_SNDBUF, kSocketBufferBytes);
   if (fix_receive_buffer) set_option(socket, SOL_SOCKET, SO_RCVBUF, kSocketBufferBytes);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kLeastRetransmitMicroseconds);
+  // The system's own, from net.ipv4.tcp_rto_min_us, may be lower still.
+  if (option_of(socket, IPPROTO_TCP, kTcpRtoMinUs) > kLeastRetransmitMicroseconds)
+    set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kLeastRetransmitMicroseconds);
   // Credit already keeps the path from filling. BBR, the default on some systems, would also pace
   // each burst at the rate of the lull before it. Reno is the one that any user may choose.
   constexpr std::string_view kReno = "reno";
@@ -97,12 +106,7 @@ os::FileDescriptor start_connecting(const os::SocketAddress& address) {
   return fd;
 }
 
-int pending_error(int socket) {
-  int error = 0;
-  socklen_t length = sizeof error;
-  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &length);
-  return error;
-}
+int pending_error(int socket) { return option_of(socket, SOL_SOCKET, SO_ERROR); }
 
 void discard_backlog(int socket) {
   int socket_queue = 0;

@@ -2,7 +2,9 @@
 // agent each add the little in which they differ.
 #pragma once
 
+#include "os/clock.h"
 #include "shm/segment.h"
+#include "shm/tcp_state.h"
 
 namespace sluice::shm {
 
@@ -12,6 +14,8 @@ class SharedLaneWire : public LaneWire {
 
   std::optional<std::size_t> write(int slot, ConstBytes first, ConstBytes second) override;
   std::optional<std::size_t> read(int slot, Bytes room) final;
+  TcpState tcp_state(int slot) final { return tcp_state_of(socket_of(slot)); }
+  Time now() const final { return os::now(); }
   Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) final;
   bool commit_to_inbox(const PacketHeader& header, ConstBytes payload) final;
   void withdraw_from_inbox(const PacketHeader& header) final;

@@ -74,6 +74,7 @@ std::size_t LanePump::write(int slot) {
   // The agent stops the job and then looks at the claim, so its drain cannot miss a write. Credit
   // goes on during a stop, since the far end's drain is waiting for it.
   const bool is_stopped = wire_.job_is_stopped();
+  const bool may_be_nudge = lane.credit_is_due.load();
   if (lane.credit_left == 0 && lane.run_left == 0) {
     if (!is_stopped) choose_records(slot);
     if (owes_credit(lane, lane.run_left > 0 ? 8 : 2)) {
@@ -96,6 +97,7 @@ std::size_t LanePump::write(int slot) {
   const auto taken = wire_.write(slot, credit.last(credit_left), ring.subspan(offset, run_left));
   if (!taken) return give_up(slot);
   const std::size_t of_credit = std::min(*taken, credit_left);
+  if (*taken > (may_be_nudge ? of_credit : 0)) watch_tail(slot);
   lane.credit_left -= of_credit;
   lane.run_offset += *taken - of_credit;
   lane.run_left -= *taken - of_credit;
@@ -103,6 +105,34 @@ std::size_t LanePump::write(int slot) {
     board_.unsent.add(slot);
   }
   return *taken;
+}
+
+void LanePump::watch_tail(int slot) {
+  TailWatch& tail = held_[slot]->tail;
+  tail.on_written(
+      nudges_, [&] { return wire_.tcp_state(slot); }, wire_.now());
+  next_look_at_tails_.store(std::min(next_look_at_tails(), tail.deadline()),
+                            std::memory_order_relaxed);
+}
+
+void LanePump::look_at_tails() {
+  const Time now = wire_.now();
+  Time next = kNever;
+  for (std::uint64_t left = held_slots(); left != 0; left &= left - 1) {
+    const int slot = std::countr_zero(left);
+    TailWatch& tail = held_[slot]->tail;
+    if (tail.needs_nudge(
+            nudges_, [&] { return wire_.tcp_state(slot); }, now)) {
+      if (enter(slot, Purpose::kPumping)) {
+        SLUICE_MARK("lane: its last segment was nudged");
+        memory_.lane(slot).credit_is_due.store(true);
+        board_.unsent.add(slot);
+      }
+      leave();
+    }
+    next = std::min(next, tail.deadline());
+  }
+  next_look_at_tails_.store(next, std::memory_order_relaxed);
 }
 
 void LanePump::choose_records(int slot) {

@@ -20,6 +20,7 @@ class LanePump {
     LaneTicket ticket;
     LaneMac sending{ticket.sending_key};
     LaneMac receiving{ticket.receiving_key};
+    TailWatch tail{};
   };
 
   LanePump(const JobShape& shape, NodeId self, const LaneMemory& memory, LaneWire& wire);
@@ -32,6 +33,14 @@ class LanePump {
   // Each makes at most one system call that moves bytes, and returns how many it has moved.
   std::size_t write_some(std::uint64_t lanes);
   std::size_t read_some(std::uint64_t lanes);
+
+  // A lane's nudge is a credit, which this leaves among the unsent. Any thread may ask the first
+  // two.
+  Time next_look_at_tails() const { return next_look_at_tails_.load(std::memory_order_relaxed); }
+  bool has_tails_to_look_at() const {
+    return next_look_at_tails() != kNever && wire_.now() >= next_look_at_tails();
+  }
+  void look_at_tails();
 
   // Shows the visit, and returns whether the lane is still open. Call leave() in either case.
   bool enter(int slot, LaneVisit::Purpose purpose);
@@ -46,6 +55,7 @@ class LanePump {
   std::size_t serve_one_of(std::uint64_t lanes, Claim SharedLane::*claim,
                            std::size_t (LanePump::*serve)(int));
   std::size_t write(int slot);
+  void watch_tail(int slot);
   void choose_records(int slot);
   bool may_send(int slot, std::uint64_t position) const;
   bool owes_credit(const SharedLane& lane, std::uint64_t parts_of_window) const;
@@ -68,6 +78,8 @@ class LanePump {
   std::vector<std::unique_ptr<Held>> held_;  // by slot
   SharedSet held_slots_{};
   int next_slot_ = 0;  // so that the lanes take turns
+  NudgeBudget nudges_;
+  std::atomic<Time> next_look_at_tails_ = kNever;
   std::uint64_t packets_delivered_ = 0;
   std::uint64_t urgent_packets_delivered_ = 0;
 };

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "protocol/common/tail_watch.h"
 #include "protocol/lane/lane_record.h"
 
 namespace sluice {
@@ -46,6 +47,9 @@ class LaneWire {
   virtual std::optional<std::size_t> read(int slot, Bytes room) = 0;
   // Which of these lanes have bytes to read. The agent is told of each arrival only once.
   virtual std::uint64_t poll(std::uint64_t lanes) = 0;
+  // For TailWatch. A wire that knows neither gets no nudges.
+  virtual TcpState tcp_state(int /*slot*/) { return {}; }
+  virtual Time now() const { return {}; }
 
   // After kReserved, one of the other two follows. A commit fails if the agent has revoked it.
   virtual Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) = 0;

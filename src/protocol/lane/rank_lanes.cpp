@@ -140,10 +140,12 @@ std::optional<std::uint64_t> RankLanes::attend(Caller caller) {
   if (const std::uint64_t readable = still_readable_.take_all()) return readable;
   // A read in vain would cost no more, but it takes the socket's lock, which holds up arrivals.
   const std::uint64_t readable = lanes != 0 ? wire_.poll(lanes) : 0;
-  return readable != 0 || board_.has_work() ? std::optional(readable) : std::nullopt;
+  const bool has_work = readable != 0 || board_.has_work() || pump_.has_tails_to_look_at();
+  return has_work ? std::optional(readable) : std::nullopt;
 }
 
 std::size_t RankLanes::pump(std::uint64_t readable) {
+  if (readable == 0 && pump_.has_tails_to_look_at()) pump_.look_at_tails();
   const std::size_t written = pump_.write_some(board_.unsent.load());
   if (written > 0) return written;
   std::size_t bytes = 0;

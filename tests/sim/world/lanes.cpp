@@ -1,6 +1,7 @@
 #include "world/lanes.h"
 
 #include "engine/violation.h"
+#include "world/lossy_tcp.h"
 #include "world/world.h"
 
 namespace sluice::sim {
@@ -14,6 +15,10 @@ std::optional<std::size_t> ModelWire::write(int slot, ConstBytes credit, ConstBy
 std::optional<std::size_t> ModelWire::read(int slot, Bytes room) {
   return world_.network.read_from_lane(host().lanes().connection_in(slot), room);
 }
+
+TcpState ModelWire::tcp_state(int /*slot*/) { return tcp_state_on(node_, now()); }
+
+Time ModelWire::now() const { return host().clock(world_.timeline.now()); }
 
 LaneWire::Intake ModelWire::reserve_in_inbox(int slot, const PacketHeader& header,
                                              std::size_t bytes) {

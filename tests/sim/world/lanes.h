@@ -20,6 +20,8 @@ class ModelWire : public LaneWire {
 
   std::optional<std::size_t> write(int slot, ConstBytes credit, ConstBytes records) override;
   std::optional<std::size_t> read(int slot, Bytes room) override;
+  TcpState tcp_state(int slot) override;
+  Time now() const override;
   Intake reserve_in_inbox(int slot, const PacketHeader& header, std::size_t bytes) override;
   bool commit_to_inbox(const PacketHeader& header, ConstBytes payload) override;
   void withdraw_from_inbox(const PacketHeader& /*header*/) override {}

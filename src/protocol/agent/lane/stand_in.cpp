@@ -22,6 +22,7 @@ void StandIn::advance(Time now) {
   if (board_.agent_ticks.load() != ticks_) board_.agent_ticks.store(ticks_);
   if (ticks_ != was_ticking) sockets_.watch(!ticks_);
 
+  if (pump_.has_tails_to_look_at()) pump_.look_at_tails();
   // A drain must not wait for a tick.
   const bool is_needed = is_tick || !ticks_ || !was_ticking || wire_.job_is_stopped();
   const std::size_t bytes = is_needed ? pump() : 0;
@@ -41,6 +42,7 @@ void StandIn::advance(Time now) {
   } else if (board_.has_work()) {
     deadline_ = now + limits_.hurried_tick;  // a socket is full, or a rank has its claim
   }
+  deadline_ = std::min(deadline_, pump_.next_look_at_tails());
 }
 
 bool StandIn::has_waiting_rank() const {

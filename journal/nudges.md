@@ -1,0 +1,40 @@
+# Nudging a lost last segment
+
+## The problem
+
+TCP repeats a lost segment at once if a later one arrives, and otherwise only when a timer runs out. A halo or a sum is a few segments, so most losses are of a last one.
+The timer takes 200 ms by default, 20 ms on our sockets, and 8 ms at best on a kernel of 250 Hz. Every rank waits for it.
+
+One run of each on an idle host of 32 cores, before any nudge, in µs a step. The job is 16 ranks as 4 nodes with halos of 16 KiB and a sum. The peers had `tcp_rto_min_us=8000`.
+
+| `bench/driver/compare.py` | Sluice | MPICH 4 | MPICH 5 | Open MPI 4 | Open MPI 5 |
+|---|---|---|---|---|---|
+| `loss-0.1` | 728 | 724 | 957 | 851 | 1,203 |
+| `loss-1` | 2,501 | 4,776 | 3,523 | 4,020 | 5,735 |
+| `loss-1-128k` | 8,730 | 6,737 | 5,869 | 5,983 | 8,555 |
+| `loss-1-16-nodes` | 4,804 | 6,483 | 7,151 | 8,291 | 6,768 |
+
+## The rule
+
+`protocol/common/tail_watch.h` has it for every path. If a writer's last bytes are unacknowledged after two least round trips and 100 µs, it writes a frame that says nothing new.
+If something was lost, that segment arrives behind a gap, the receiver's kernel reports it at once, and the sender's repeats it.
+
+- **Only a process that has seen losses nudges.** TCP delays its acknowledgements wherever traffic goes both ways, so on a clean network nearly every write would be followed by a nudge in vain.
+  Each repeated segment that was not needless pays for 4,000 nudges, which at some 5 µs each cost about one wait for the timer. Without that budget there is no timer, and one `TCP_INFO` in 50 ms.
+  So the first loss of each process still waits.
+- **Nothing is added to a queue.** There is no nudge while the socket has unsent bytes, or while its smoothed round trip exceeds twice the least by 4 ms.
+- **One nudge is enough,** since it exposes any loss before it. More follow, at doubling intervals, only while the kernel says that it is repairing.
+
+## Options that were turned down, none of them built
+
+| Option | Why not |
+|---|---|
+| Always nudging after 200 µs, as a first prototype did | It adds a segment to most steps of a clean network. |
+| A byte of urgent data, which the agent could send on any socket with no framing | A second one before the first is read puts the first into the stream. |
+| Waiting for twice the smoothed round trip | Delayed acknowledgements make that as long as a step. |
+| Nudging from a timer while the program computes | The timer's interrupt costs more than the nudge. A rank looks while it waits or tests. |
+
+## What it cannot do
+
+- If the congestion window is full, no nudge leaves. After a few losses Reno's window is a few segments, so long messages still meet the timer.
+- The smoothed round trip also grows with delayed acknowledgements. A connection that is written once in tens of milliseconds may thus seem to have a queue, and get no nudges.
