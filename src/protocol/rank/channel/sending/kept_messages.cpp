@@ -30,6 +30,7 @@ SendObstacle worst_obstacle_in_backlog(const SendQueue& queue) {
 KeptMessages::KeptMessages(const EndpointConfig& config, Channels& channels)
     : channels_(channels),
       arena_(config.send_area),
+      run_ahead_bytes_(config.send_area.size() / 4),
       last_id_(config.counter_origin),
       is_counted_(config.ranks) {}
 
@@ -42,14 +43,26 @@ bool KeptMessages::spare_copy_fits(const SendRequest& send) const {
   return arena_.used() + SlotArena::slots_for(send.data.bytes) <= arena_.capacity() / 4;
 }
 
+bool KeptMessages::run_ahead_copy_fits(const SendRequest& send) try {
+  if (!run_ahead_arena_) {
+    run_ahead_memory_ = std::make_unique_for_overwrite<std::byte[]>(run_ahead_bytes_);
+    run_ahead_arena_.emplace(Bytes(run_ahead_memory_.get(), run_ahead_bytes_));
+  }
+  return SlotArena::slots_for(send.data.bytes) <= run_ahead_arena_->free();
+} catch (const std::bad_alloc&) {
+  return false;  // the send then waits for its receive
+}
+
 [[gnu::flatten]] OutgoingMessage& KeptMessages::make_copy(SendRequest& send, const Buffer& data) {
   SlotIndex chain = kNoSlot;
   void* head = send.room_for_copy;
-  if (copy_fits(send)) {
-    chain = arena_.allocate(send.data.bytes);
-    arena_.for_each_piece(chain, send.data.bytes,
-                          [&](std::uint64_t offset, Bytes piece) { data.read(offset, piece); });
-    head = arena_.head(chain);
+  const bool runs_ahead = send.message.invitation != Invitation::kNone && !send.cancelling;
+  if (runs_ahead || copy_fits(send)) {
+    SlotArena& arena = runs_ahead ? *run_ahead_arena_ : arena_;
+    chain = arena.allocate(send.data.bytes);
+    arena.for_each_piece(chain, send.data.bytes,
+                         [&](std::uint64_t offset, Bytes piece) { data.read(offset, piece); });
+    head = arena.head(chain);
   } else {
     SLUICE_CHECK(head);
     data.read(0, {reinterpret_cast<std::byte*>(send.room_for_copy + 1), send.data.bytes});
@@ -58,6 +71,7 @@ bool KeptMessages::spare_copy_fits(const SendRequest& send) const {
   copy->hook = {};
   copy->request = nullptr;
   copy->copy = chain;
+  copy->has_run_ahead = runs_ahead;
   if (copy->id != 0) by_id_.at(copy->id).message = copy;
   return *copy;
 }
@@ -129,7 +143,8 @@ void KeptMessages::read(const OutgoingMessage& message, std::uint64_t offset, By
     std::copy_n(reinterpret_cast<const std::byte*>(&copy + 1) + offset, out.size(), out.data());
     return;
   }
-  arena_.for_each_piece(copy.copy, offset + out.size(), [&](std::uint64_t at, Bytes piece) {
+  const SlotArena& arena = copy.has_run_ahead ? *run_ahead_arena_ : arena_;
+  arena.for_each_piece(copy.copy, offset + out.size(), [&](std::uint64_t at, Bytes piece) {
     if (at + piece.size() <= offset) return;
     const std::uint64_t from = std::max(at, offset);
     std::ranges::copy(piece.subspan(from - at), out.data() + (from - offset));
@@ -183,6 +198,7 @@ void KeptMessages::finish(Channel& channel, OutgoingMessage& message) {
 }
 
 void KeptMessages::release(OutgoingMessage& copy) {
+  if (copy.has_run_ahead) return run_ahead_arena_->release(copy.copy);
   if (!copy.is_in_lent_room()) return arena_.release(copy.copy);
   copy.place = OutgoingMessage::Place::kFinished;
 }

@@ -1,6 +1,8 @@
 // The memory and the ids of the messages that a sender still keeps.
 #pragma once
 
+#include <memory>
+#include <optional>
 #include <unordered_map>
 #include <vector>
 
@@ -29,6 +31,9 @@ class KeptMessages {
   // For a copy that only spares its send a round trip. Those take no more than a little of the
   // room.
   bool spare_copy_fits(const SendRequest& send) const;
+  // For a long message to a collector. Such a copy stays until its receive, which may be late, and
+  // must not hold up blocking sends meanwhile. So these have room of their own, a quarter as large.
+  bool run_ahead_copy_fits(const SendRequest& send);
   // Puts a copy in the place of the request's message, and completes the request.
   void copy(SendRequest& send) { copy(send, send.data); }
   void copy(SendRequest& send, const Buffer& data);
@@ -75,6 +80,9 @@ class KeptMessages {
 
   Channels& channels_;
   SlotArena arena_;
+  const std::size_t run_ahead_bytes_;
+  std::unique_ptr<std::byte[]> run_ahead_memory_;  // touched only as far as it has been needed
+  std::optional<SlotArena> run_ahead_arena_;
   IntrusiveList<SendRequest, &SendRequest::waiting_for_copy> waiting_;
   ById by_id_;
   ById::node_type reserved_id_;

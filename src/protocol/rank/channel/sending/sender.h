@@ -81,8 +81,8 @@ class Sender {
   void fill(const Channel& channel, const OutgoingMessage& message, std::uint64_t offset,
             Bytes payload);
 
-  Invitation invitation_for(const Channel& channel, const SendRequest& send) const;
-  bool can_run_ahead(const SendRequest& send) const;
+  Invitation invitation_for(const Channel& channel, const SendRequest& send);
+  bool can_run_ahead(const SendRequest& send);
   std::uint64_t lead_bytes(const OutgoingMessage& message) const;
   bool send_lead(Channel& channel, OutgoingMessage& message);
   bool send_fetched(Channel& channel);

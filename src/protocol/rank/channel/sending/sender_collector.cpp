@@ -11,7 +11,7 @@ constexpr std::size_t kKeyBytes = sizeof(std::uint64_t);
 }  // namespace
 
 // What this message does with the channel's invitation.
-Invitation Sender::invitation_for(const Channel& channel, const SendRequest& send) const {
+Invitation Sender::invitation_for(const Channel& channel, const SendRequest& send) {
   const Invitation invitation = channel.out.rendezvous.invitation_;
   if (invitation == Invitation::kNone || !may_be_result(send.context) || send.data.bytes == 0 ||
       max_payload_ <= kKeyBytes || fits_its_envelope(send.message)) {
@@ -26,8 +26,9 @@ Invitation Sender::invitation_for(const Channel& channel, const SendRequest& sen
   return is_fetched && can_run_ahead(send) ? Invitation::kRunAhead : Invitation::kNone;
 }
 
-bool Sender::can_run_ahead(const SendRequest& send) const {
-  return send.mode != SendMode::kSynchronous && !send.is_buffered && kept_.spare_copy_fits(send);
+bool Sender::can_run_ahead(const SendRequest& send) {
+  return send.mode != SendMode::kSynchronous && !send.is_buffered &&
+         kept_.run_ahead_copy_fits(send);
 }
 
 // The envelope takes as much as it can, since that part can go straight into a posted receive.

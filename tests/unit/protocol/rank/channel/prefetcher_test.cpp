@@ -165,6 +165,13 @@ TEST_F(Collector, AMessageCanBeCancelledAfterItsDataHasCome) {
   EXPECT_FALSE(sides_[0].endpoint.probe({}));
 }
 
+TEST_F(Collector, CopiesOfLongMessagesLeaveTheSendLimitToBlockingSends) {
+  start_job(4, 16 * kMiB);
+  invite_senders();
+  for (int i = 0; i < 15; ++i) EXPECT_TRUE(send(1, kLong).done);
+  for (int i = 0; i < 130; ++i) ASSERT_TRUE(send(1, 60'000).done) << i;  // 7.6 of 8 MiB
+}
+
 TEST_F(Collector, AFewSendersAreNotInvited) {
   start_job(3, 16 * kMiB);
   invite_senders();
