@@ -108,6 +108,14 @@ std::optional<std::string> EarlierSteps::orphan() const {
   return awaited_.empty() ? std::nullopt : std::optional(awaited_.begin()->first);
 }
 
+Time EarlierSteps::cancelled_ranks_are_gone_at() const {
+  Time latest{};
+  for (const auto& [step, orphan] : orphans_) {
+    if (orphan.is_cancelled) latest = std::max(latest, orphan.until);
+  }
+  return latest;
+}
+
 Time EarlierSteps::next_change() const {
   Time next = kNever;
   for (const auto& [step, until] : awaited_) next = std::min(next, until);

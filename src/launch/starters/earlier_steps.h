@@ -27,6 +27,8 @@ class EarlierSteps {
   bool are_only_dead_ones_left() const { return is_any_dead_ && !is_any_alive_; }
   std::optional<std::string> orphan() const;  // whose ranks may still run
   Time next_change() const;
+  // Slurm starts our step as soon as a cancelled one's tasks are dead, and their ranks may not be.
+  Time cancelled_ranks_are_gone_at() const;
 
  private:
   struct Orphan {

@@ -142,6 +142,7 @@ class SrunStarter : public Starter {
         earlier_steps_.glance();  // an orphan's time runs from now
       }
       if (now >= std::min(recount_at_, earlier_steps_.next_change())) recount_nodes(coordinator);
+      coordinator.begin_no_attempt_before(earlier_steps_.cancelled_ranks_are_gone_at());
     }
     if (coordinator.is_over() || coordinator.may_all_have_died(now)) return let_srun_run();
     if (coordinator.attempts() == 0 || now < stop_at_ || process_ == 0) return;

@@ -51,6 +51,9 @@ class Coordinator {
   void on_ready(KeeperId keeper, bool is_on_our_host = false);
   // Whether ranks of an earlier job are left on its host. The first attempt waits for those.
   void on_orphans(KeeperId keeper, bool are_left) { keepers_.at(keeper).has_orphans = are_left; }
+  void begin_no_attempt_before(Time time) {
+    no_attempt_before_ = std::max(no_attempt_before_, time);
+  }
   bool awaits_orphans() const {
     return attempts_ == 0 && std::ranges::any_of(keepers_, &Keeper::has_orphans);
   }
@@ -138,7 +141,7 @@ class Coordinator {
   std::vector<Loss> losses_;
   Time calls_due_by_;
   Time spares_due_by_ = kNever;
-  Time no_attempt_before_{};  // because of the ranks of keepers that have a successor
+  Time no_attempt_before_{};  // because of ranks that no keeper of ours can tell of
   Time last_awake_;
   Time last_heard_any_;
   // Our latest absence that was long enough to use up the keepers' leases.
