@@ -148,6 +148,7 @@ struct RunOptions {
   std::int32_t attempt = 0;
   Duration elapsed{};
   std::vector<LostMachine> lost_machines;
+  std::int32_t spares_left = 0;
   std::optional<std::string> obstacle;  // why no rank of this attempt may start
 
   bool has_front() const { return starter != StarterKind::kNone; }

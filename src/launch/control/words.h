@@ -25,6 +25,8 @@ enum class Word : std::uint8_t {
   kBegin,    // Orders
   kSignal,   // its number
   kKill,     // nothing: end the attempt without a grace
+  kKnock,    // KnockOrders
+  kSpares,   // how many are left; a keeper passes it on to its agent
   kDismiss,  // the job's exit code, last of all
 
   // To the front.
@@ -43,6 +45,7 @@ enum class Word : std::uint8_t {
   kWatched,      // nothing: a `sluice status --watch` waits at this keeper for the exit code
   kSignalled,    // one of those, which a scheduler has sent to the keeper and its sound attempt
   kOrphans,      // whether their sign is up; see process/orphan_sign.h
+  kKnocked,      // KnockResult
   kEnded,        // Outcome
 
   // Either way.
@@ -84,10 +87,24 @@ struct Orders {
   AddressExcerpt addresses;
   std::int64_t elapsed_ns = 0;  // of the whole job
   std::int32_t spares = 0;
+  std::int32_t spares_left = 0;
   std::vector<LostMachine> lost_machines;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Orders, attempt, machine, seed, addresses, elapsed_ns, spares,
-                                   lost_machines)
+                                   spares_left, lost_machines)
+
+// For a round of a Survey.
+struct KnockOrders {
+  std::int64_t round = 0;
+  std::map<KeeperId, std::string> link_addresses;  // as in Whereabouts
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnockOrders, round, link_addresses)
+
+struct KnockResult {
+  std::int64_t round = 0;
+  std::vector<KeeperId> missed;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KnockResult, round, missed)
 
 // Of rank 0's input, so much is reported on as it is read.
 inline constexpr std::size_t kLongestLoan = 4 * kKiB;

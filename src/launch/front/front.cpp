@@ -122,6 +122,9 @@ void Front::turn(Time deadline) {
     coordinator_.fail_for_good(launchers_failure(kOrphansStay));
   coordinator_.advance(os::now());
   starter_->advance(coordinator_);
+  if (const std::int32_t left = coordinator_.spares_left();
+      std::exchange(spares_told_of_, left) != left)
+    tell_machines(Word::kSpares, left);
   if (coordinator_.attempts() == 0 && start_notice_.take_turn(os::now())) tell_of_slow_start();
 }
 
@@ -169,6 +172,10 @@ void Front::on_word(KeeperId keeper, Word word, const Message& body) {
       return coordinator_.on_gone(keeper, body.get<std::string>());
     case Word::kFailure:
       return coordinator_.on_failure(keeper, body.get<JobFailure>());
+    case Word::kKnocked: {
+      const auto result = body.get<KnockResult>();
+      return coordinator_.on_knocked(keeper, result.round, result.missed);
+    }
     case Word::kEnded:
       return coordinator_.on_ended(keeper, body.get<Outcome>());
     case Word::kData:
@@ -275,6 +282,7 @@ void Front::begin_attempt() {
                 .seed = random_bytes(32),
                 .elapsed_ns = (os::now() - began_).count(),
                 .spares = options_.spares,
+                .spares_left = coordinator_.spares_left(),
                 .lost_machines = lost_machines()};
   AddressBook book(options_.job);
   for (const KeeperId keeper : coordinator_.roster()) {
@@ -292,6 +300,15 @@ void Front::begin_attempt() {
   }
   heeded_signals_.clear();
   for (const int signal : std::exchange(signals_for_next_attempt_, {})) on_user_signal(signal);
+}
+
+void Front::begin_round(const Survey& survey) {
+  for (KeeperId keeper = 0; keeper < options_.keepers(); ++keeper) {
+    KnockOrders orders{.round = survey.round()};
+    for (const KeeperId target : survey.targets_of(keeper))
+      orders.link_addresses[target] = whereabouts_[target].link_address;
+    if (!orders.link_addresses.empty()) switchboard_.line(keeper).send(Word::kKnock, orders);
+  }
 }
 
 void Front::raise_alarm(const JobFailure& failure) {
@@ -367,6 +384,7 @@ Report Front::report(const Outcome& outcome) const {
   Report report = report_on(options_, outcome, os::now() - began_);
   report.attempts = coordinator_.attempts();
   report.lost_machines = lost_machines();
+  report.spares_left = coordinator_.spares_left();
   if (!machine_zeros_report_.empty()) report.from_machine_zero = Json::parse(machine_zeros_report_);
   return report;
 }

@@ -47,6 +47,7 @@ class Front : private Coordinator::Port {
     return streams_->obstacle_to_restart();
   }
   void begin_attempt() override;
+  void begin_round(const Survey& survey) override;
   void raise_alarm(const JobFailure& failure) override;
   void say(const std::string& line) override { console_.say(line); }
   std::string host_of(KeeperId keeper) const override;
@@ -85,6 +86,7 @@ class Front : private Coordinator::Port {
   std::map<int, Time> latest_signals_;                                    // theirs or ours
   std::map<int, Time> signals_met_a_fault_;                               // and when that ended
   std::map<std::pair<int, KeeperId>, std::uint64_t> words_up_to_signal_;  // on that keeper's line
+  std::int32_t spares_told_of_ = options_.spares;
   int interrupted_by_ = 0;
   std::optional<int> dismissed_with_;
   bool were_ranks_interrupted_ = false;

@@ -5,8 +5,7 @@
 
 #include <optional>
 
-#include "os/file_descriptor.h"
-#include "os/socket_address.h"
+#include "launch/net/knock.h"
 #include "protocol/job/refusals.h"
 
 namespace sluice::launch {
@@ -19,11 +18,10 @@ class SrunWatch {
   bool has_srun_died(SilenceLimit limit, Time now);
 
  private:
-  void knock();
-  void read_answer(Time now);
+  void note(Knock::Answer answer, Time now);
 
   std::optional<os::SocketAddress> address_;
-  os::FileDescriptor call_;
+  std::optional<Knock> knock_;
   bool was_open_ = false;
   Refusals refusals_;
   Time next_knock_{};

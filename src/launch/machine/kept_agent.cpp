@@ -87,7 +87,12 @@ class KeptAgent {
   }
 
   void on_frame(const Message& frame) {
-    line_.on_frame(frame, [this](Word /*always a failure*/, const Message& body) {
+    line_.on_frame(frame, [this](Word word, const Message& body) {
+      if (word == Word::kSpares) {
+        if (supervisor_ && supervisor_->status_service())
+          supervisor_->status_service()->set_spares_left(body.get<std::int32_t>());
+        return;
+      }
       const auto failure = body.get<JobFailure>();
       // The agent adds when it has seen that.
       const std::string what = failure.cause.substr(0, failure.cause.find("; seen by "));

@@ -19,7 +19,7 @@ class Uplink {
   void abandon();
 
   Line& line() { return line_; }
-  const Lease& lease() const { return lease_; }
+  Lease& lease() { return lease_; }
   bool is_abandoned() const { return is_abandoned_; }
   Duration silence() const { return os::now() - heard_at_; }
   bool may_front_have_died() const { return has_lost_a_connection_ || calls_in_vain_ > 0; }

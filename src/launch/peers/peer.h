@@ -39,6 +39,11 @@ class Peer : private Regrouping::Port {
   void fail_attempt(const JobFailure& failure) override;
   void kill_attempt() override;
   std::string random_name() override { return random_text(); }
+  void knock(std::int64_t round, const std::map<KeeperId, std::string>& cards) override {
+    network_.knock(round, cards);
+  }
+  void say(const std::string& line) override { console_.say(line); }
+  std::string host_on(const std::string& card) const override { return Card::read(card).host_name; }
 
   RunOptions options_;
   Console& console_;

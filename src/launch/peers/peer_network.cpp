@@ -17,11 +17,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, attempt, machine, keeper)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, attempt, seed, roster, tickets, cards, losses, first_card,
                                    owed_signals)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, keeper, reaches, card, ticket, origin, quiet_ns,
-                                   age_ns, longest_grace_ns, stamp_ns, your_stamp_ns, your_ticket,
-                                   backed_ago_ns, attempt, seed, phase, has_accepted,
-                                   have_all_accepted, sees_it_run, has_enough, may_run_elsewhere,
-                                   may_have_run_elsewhere, news, outcome, signal_stamps_ns,
-                                   unheeded_signals, ignored_signals, heeded_signals)
+                                   age_ns, longest_grace_ns, spares_left, round, targets,
+                                   knocked_round, missed, stamp_ns, your_stamp_ns, your_ticket,
+                                   backed_ago_ns, lent_ago_ns, lent_to_any_ago_ns, attempt, seed,
+                                   phase, has_accepted, have_all_accepted, sees_it_run, has_enough,
+                                   may_run_elsewhere, may_have_run_elsewhere, news, outcome,
+                                   signal_stamps_ns, unheeded_signals, ignored_signals,
+                                   heeded_signals)
 
 namespace launch {
 
@@ -33,7 +35,6 @@ namespace {
 constexpr const char* kStandingKey = "standing";
 constexpr const char* kPlanKey = "plan";
 constexpr const char* kBeckonerKey = "beckoner";  // its number, and its door's port
-constexpr Duration kPauseAfterError = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -156,24 +157,17 @@ void PeerNetwork::on_caller_message(Door::Caller caller, const Message& message)
   }
 }
 
-void PeerNetwork::on_answer(const Message& message) {
+void PeerNetwork::on_answer(KeeperId door, const os::SocketAddress& address,
+                            const Message& message) {
   if (message.contains(kRefusalKey)) {
     trouble_ = message.at(kRefusalKey).get<std::string>();  // the port may still be the last job's
     return;
   }
   was_answered_ = true;
   door_for_beckoning_.reset();
-  if (called_ == 0) first_keepers_address_ = called_address_;
-  const Standing answer = take(message);
-  const bool knows_a_lower_one = answer.reaches < called_;
-  if (knows_a_lower_one) next_to_call_ = answer.reaches;
-  call_next_at_ = knows_a_lower_one ? std::min(call_next_at_, os::now() + kPulseInterval)
-                                    : os::now() + patience();
-}
-
-// A running job may congest the network, and a new call would then put our lease at risk.
-Duration PeerNetwork::patience() const {
-  return regrouping_.is_plan_sound() ? 3 * Regrouping::kFresh : Regrouping::kFresh;
+  if (door == 0) first_keepers_address_ = address;
+  beckoned_by_.reset();
+  calls_.on_answer(door, std::min(take(message).reaches, door), os::now());
 }
 
 os::SocketAddress PeerNetwork::find_first_keeper() {
@@ -183,48 +177,65 @@ os::SocketAddress PeerNetwork::find_first_keeper() {
   return first_keepers_name_.ask().value_or(first_keepers_address_);
 }
 
-void PeerNetwork::call_next() try {
-  // Or else TCP would deliver it after a cut, when it would pass for news of the present.
-  if (call_) call_->discard_undelivered();
-  call_.reset();
-  call_next_at_ = os::now() + kPauseAfterError;
-  called_ =
-      std::exchange(next_to_call_, (next_to_call_ + 1) % std::min(self_, options_.spares + 1));
-  const auto beckoner = std::exchange(beckoned_by_, std::nullopt);
-  if (beckoner) {
-    called_ = beckoner->first;
-  } else if (!was_answered_) {
+std::optional<os::SocketAddress> PeerNetwork::find_door(KeeperId door) {
+  if (beckoned_by_ && beckoned_by_->first == door) return beckoned_by_->second;
+  if (door != 0) {
+    const Card card = Card::read(regrouping_.plan().cards[door]);
+    if (card.door_port == 0) return std::nullopt;
+    return address_of(card.door_host, card.door_port);
+  }
+  if (!was_answered_) {
     await_beckoning();
-    called_ = 0;
     const std::vector<os::SocketAddress> all =
         addresses_of(options_.join->host, options_.join->port);
-    first_keepers_address_ = all[calls_++ % all.size()];
+    first_keepers_address_ = all[first_calls_++ % all.size()];
   }
-  const Card card = Card::read(regrouping_.plan().cards[called_]);
-  if (called_ != 0 && card.door_port == 0 && !beckoner) return;
-  called_address_ = beckoner       ? beckoner->second
-                    : called_ == 0 ? find_first_keeper()
-                                   : address_of(card.door_host, card.door_port);
-  os::FileDescriptor socket = start_connecting(called_address_);
+  return find_first_keeper();
+}
+
+bool PeerNetwork::dial(KeeperId door) try {
+  const std::optional<os::SocketAddress> address = find_door(door);
+  if (!address) return false;
+  os::FileDescriptor socket = start_connecting(*address);
   if (!was_answered_) card_.door_host = host_of(local_address(socket.get()));
   show_card();
-  const auto on_closed = [this](const SecureConnection::Closure& closure) {
+  const auto on_closed = [this, door](const SecureConnection::Closure& closure) {
     if (closure.peer_hung_up || closure.error == ECONNRESET || closure.error == ECONNREFUSED)
-      regrouping_.on_line_closed(called_);
+      regrouping_.on_line_closed(door);
     if (!closure.peer_hung_up)
       trouble_ = closure.wrong_key ? "machine 0 has another secret" : closure.reason;
-    call_.reset();
-    call_next_at_ = os::now() + kPauseAfterError;
+    calls_.on_closed(door, os::now());
+    open_calls_.erase(KeeperId{door});
   };
-  call_.emplace(
-      loop_, std::move(socket), SecureConnection::Role::kCaller, applicant_.key,
-      SecureConnection::Handlers{std::bind_front(&PeerNetwork::on_answer, this), on_closed});
-  call_->send(introduction_of(applicant_.application));
-  call_->send(applicant_.application);
-  call_->send(news_for(called_));
-  call_next_at_ = os::now() + patience();
+  const SecureConnection::Handlers handlers{
+      std::bind_front(&PeerNetwork::on_answer, this, door, *address), on_closed};
+  SecureConnection& call =
+      open_calls_
+          .try_emplace(door, loop_, std::move(socket), SecureConnection::Role::kCaller,
+                       applicant_.key, handlers)
+          .first->second;
+  call.send(introduction_of(applicant_.application));
+  call.send(applicant_.application);
+  call.send(news_for(door));
+  return true;
 } catch (const std::runtime_error& error) {
   trouble_ = error.what();
+  open_calls_.erase(door);
+  return false;
+}
+
+// Or else TCP would deliver what is left after a cut, when it would pass for news of the present.
+void PeerNetwork::hang_up(KeeperId door) {
+  open_calls_.at(door).discard_undelivered();
+  open_calls_.erase(door);
+}
+
+void PeerNetwork::knock(std::int64_t round, const std::map<KeeperId, std::string>& cards) {
+  Knocks::Targets targets;
+  for (const auto& [keeper, card] : cards) {
+    if (!card.empty()) targets[keeper] = link_address_of(Card::read(card));
+  }
+  knocks_.emplace(round, targets);
 }
 
 // The port of its links is the only one that every keeper has, and a reboot leaves it the same.
@@ -262,12 +273,14 @@ void PeerNetwork::await_beckoning() {
 
 // A job cannot go on without one of the keepers that have doors.
 void PeerNetwork::knock_at_next_door() try {
-  if (const std::optional<KeeperId> gone = probe_.finish()) regrouping_.on_gone(*gone);
+  if (knock_at_door_ && knock_at_door_->second.answer() == Knock::Answer::kRefused)
+    regrouping_.on_gone(knock_at_door_->first);
+  knock_at_door_.reset();
   if (!regrouping_.standing().may_run_elsewhere || regrouping_.standing().sees_it_run) return;
-  const KeeperId keeper = knocks_++ % (options_.spares + 1);
+  const KeeperId keeper = knocks_at_doors_++ % (options_.spares + 1);
   const Card card = Card::read(regrouping_.plan().cards[keeper]);
   if (keeper == self_ || card.door_port == 0) return;
-  probe_.knock(keeper, address_of(card.door_host, card.door_port));
+  knock_at_door_.emplace(keeper, address_of(card.door_host, card.door_port));
 } catch (const std::runtime_error&) {
   // Its host is out of reach.
 }
@@ -278,16 +291,21 @@ void PeerNetwork::advance() {
     knock_at_next_door();
     beckon_next_missing();
   }
-  call_next_at_ = std::min(call_next_at_, os::now() + patience());
-  if (self_ != 0 && os::now() >= call_next_at_) call_next();
+  calls_.advance(regrouping_.is_plan_sound(), os::now());
+  if (const auto missed = knocks_ ? knocks_->missed() : std::nullopt) {
+    regrouping_.on_knocked(knocks_->round(), *missed);
+    knocks_.reset();
+  }
   const Standing& own = regrouping_.standing();
-  const std::string gist =
-      Message{own.seed, own.card, own.phase, own.have_all_accepted, own.news, own.signal_stamps_ns}
-          .dump();
+  const std::string gist = Message{own.seed,  own.card,
+                                   own.phase, own.have_all_accepted,
+                                   own.news,  own.signal_stamps_ns,
+                                   own.round, own.knocked_round}
+                               .dump();
   const bool has_changed = std::exchange(last_told_, gist) != gist;
-  if (call_ && (has_changed || os::now() >= next_pulse_)) {
+  if (has_changed || os::now() >= next_pulse_) {
     next_pulse_ = os::now() + kPulseInterval / 2;
-    call_->send(news_for(called_));
+    for (auto& [door, call] : open_calls_) call.send(news_for(door));
   }
   if (!has_changed) return;
   for (const auto& [caller, keeper] : callers_) door_->connection(caller).send(news_for(keeper));

@@ -3,8 +3,9 @@
 
 #include "launch/join/join.h"
 #include "launch/net/door.h"
-#include "launch/peers/door_probe.h"
+#include "launch/net/knock.h"
 #include "launch/peers/name_watch.h"
+#include "protocol/job/calls.h"
 #include "protocol/job/regrouping.h"
 
 namespace sluice::launch {
@@ -24,7 +25,7 @@ struct Card {
 
 // Keeper 0 listens at the join's port. With S spares, keepers 1 to S listen too, since one of them
 // must be left if the job is to go on. Call advance() after each turn of the loop.
-class PeerNetwork {
+class PeerNetwork : private Calls::Port {
  public:
   using StatusHandler = std::function<void(Door&, Door::Caller, const Message&)>;
   // Throws LaunchError.
@@ -32,6 +33,8 @@ class PeerNetwork {
               os::EventLoop& loop, StatusHandler on_status);
 
   void advance();
+  Time deadline() const { return knocks_ ? Knocks::next_look() : kNever; }
+  void knock(std::int64_t round, const std::map<KeeperId, std::string>& cards);
   // Each attempt gets a new port for its links, which closes with its agent.
   void open_link_port();
   AgentSetup take_place(NodeId machine);
@@ -41,10 +44,11 @@ class PeerNetwork {
   Message news_for(KeeperId keeper) const;
   Standing take(const Message& message);
   void on_caller_message(Door::Caller caller, const Message& message);
-  void on_answer(const Message& message);
-  Duration patience() const;
+  void on_answer(KeeperId door, const os::SocketAddress& address, const Message& message);
   os::SocketAddress find_first_keeper();
-  void call_next();
+  std::optional<os::SocketAddress> find_door(KeeperId door);
+  bool dial(KeeperId door) override;
+  void hang_up(KeeperId door) override;
   void knock_at_next_door();
   void beckon_next_missing();
   void await_beckoning();
@@ -64,16 +68,13 @@ class PeerNetwork {
 
   std::optional<Door> door_;
   std::map<Door::Caller, KeeperId> callers_;
-  std::optional<SecureConnection> call_;
-  KeeperId called_ = 0;
-  KeeperId next_to_call_ = 0;
-  std::size_t calls_ = 0;
+  Calls calls_{self_, options_.spares, *this};
+  std::map<KeeperId, SecureConnection> open_calls_;  // by door
+  std::size_t first_calls_ = 0;
   os::SocketAddress first_keepers_address_ = loopback_address();
   NameWatch first_keepers_name_;  // a machine that replaces it may have another address
-  os::SocketAddress called_address_;
   bool was_answered_ = false;
   std::string trouble_;
-  Time call_next_at_{};
   Time next_pulse_{};
   std::string last_told_;
   // A keeper that is started afresh knows only keeper 0. Without that one, the lowest beckons it.
@@ -81,9 +82,10 @@ class PeerNetwork {
   KeeperId beckoned_ = 0;
   std::optional<Door> door_for_beckoning_;
   std::optional<std::pair<KeeperId, os::SocketAddress>> beckoned_by_;
-  DoorProbe probe_;
-  std::int32_t knocks_ = 0;
+  std::optional<std::pair<KeeperId, Knock>> knock_at_door_;
+  std::int32_t knocks_at_doors_ = 0;
   Time next_knock_{};
+  std::optional<Knocks> knocks_;  // for a Survey
 };
 
 }  // namespace sluice::launch

@@ -194,7 +194,8 @@ Json report_fields(const Report& report) {
                {"exit_code", report.exit_code},
                {"fatal_error", report.failure ? Json(report.failure->cause) : Json(nullptr)},
                {"attempts", report.attempts},
-               {"lost_machines", describe_lost_machines(report)}};
+               {"lost_machines", describe_lost_machines(report)},
+               {"spares_left", report.spares_left}};
   if (report.ends_at_finalize) json.update({{"exit_code", nullptr}, {"finalized", true}});
   for (const auto& field : report.from_machine_zero.items())
     json.emplace(field.key(), Json(field.value()));

@@ -34,7 +34,8 @@ struct Report {
   bool ends_at_finalize = false;  // under another launcher, which alone learns the exit code
   std::optional<JobFailure> failure;
   std::int32_t attempts = 1;
-  std::vector<LostMachine> lost_machines;    // beside the one that the failure blames
+  std::vector<LostMachine> lost_machines;  // beside the one that the failure blames
+  std::int32_t spares_left = 0;
   Json from_machine_zero;                    // at a front: that agent's report, for its figures
   std::optional<Measurements> measurements;  // none if machine 0's agent died with them
   std::chrono::system_clock::time_point made_at = std::chrono::system_clock::now();

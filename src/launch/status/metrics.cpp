@@ -25,6 +25,7 @@ std::string metrics_text(const Report& so_far) {
   const RecoveryFigures& log = so_far.measurements->recoveries->figures;
   add("ranks", so_far.job.shape.ranks, "Processes in the job");
   add("nodes", so_far.job.shape.nodes, "Machines in the job");
+  add("spares_left", so_far.spares_left, "Spares that could replace a lost machine");
   add("pool_bytes", so_far.job.pool_bytes, "Each rank's pool");
   add("send_limit_bytes", so_far.job.send_limit_bytes, "Each rank's send limit");
   add("elapsed_seconds", in_seconds(so_far.elapsed), "Time since the job was launched");

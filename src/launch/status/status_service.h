@@ -32,6 +32,7 @@ class StatusService {
     await_next_poll_.push_back(std::move(handler));
   }
   void turn();
+  void set_spares_left(std::int32_t count) { spares_left_ = count; }
   Watchers& watchers() { return watchers_; }
 
   Report report_so_far() const;  // without measurements
@@ -61,6 +62,7 @@ class StatusService {
   const NodeId self_;
   const std::string job_id_;
   const Time began_;
+  std::int32_t spares_left_ = options_.spares_left;
   StartNotice start_notice_{options_};
   std::optional<Door> local_door_;
   std::optional<MetricsServer> metrics_;

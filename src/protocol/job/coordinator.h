@@ -9,6 +9,8 @@
 #include "protocol/job/lease.h"
 #include "protocol/job/outcome.h"
 #include "protocol/job/roster.h"
+#include "protocol/job/spares.h"
+#include "protocol/job/survey.h"
 #include "protocol/job/terminations.h"
 
 namespace sluice {
@@ -32,6 +34,8 @@ class Coordinator {
     // Asked once the last attempt's ranks are gone: why another could give a wrong result.
     virtual std::optional<std::string> obstacle_to_restart() { return std::nullopt; }
     virtual void begin_attempt() = 0;  // on the keepers of roster()
+    // Have each keeper knock at its targets, and pass what it has missed to on_knocked().
+    virtual void begin_round(const Survey& /*survey*/) {}
     // An attempt's first failure. Tell the user, and the keepers of roster().
     virtual void raise_alarm(const JobFailure& failure) = 0;
     virtual void say(const std::string& line) = 0;
@@ -56,6 +60,9 @@ class Coordinator {
   }
   bool awaits_orphans() const {
     return attempts_ == 0 && std::ranges::any_of(keepers_, &Keeper::has_orphans);
+  }
+  void on_knocked(KeeperId keeper, std::int64_t round, const std::vector<KeeperId>& missed) {
+    survey_.on_knocked(keeper, round, missed);
   }
   void on_failure(KeeperId keeper, const JobFailure& failure);
   // No process of its attempt is left.
@@ -91,6 +98,7 @@ class Coordinator {
   // Its place in the attempt that is running, unless it has ended there or has been given up.
   std::optional<NodeId> machine_of(KeeperId keeper) const { return keepers_.at(keeper).machine; }
   const std::vector<Loss>& losses() const { return losses_; }
+  std::int32_t spares_left() const { return spares_.left(); }
   bool is_any_out_of_reach(Time now) const;
   bool may_all_have_died(Time now) const;  // by their silence
   // Past if its ranks are known to be gone, or have no lease.
@@ -100,7 +108,6 @@ class Coordinator {
 
  private:
   enum class State : std::uint8_t { kAwaited, kReady, kBusy, kEnded };
-  enum class Prospect : std::uint8_t { kAvailable, kInDoubt, kLost };
   struct Keeper {
     State state = State::kAwaited;
     Time heard_at{};
@@ -116,7 +123,7 @@ class Coordinator {
   };
 
   std::string name_of(NodeId machine) const;
-  void note_failure(const JobFailure& failure);
+  void note_failure(JobFailure failure);
   void note_loss(NodeId machine);
   Time ranks_are_gone_at(const Keeper& keeper) const;
   void judge_silences(Time now);
@@ -130,7 +137,9 @@ class Coordinator {
   void judge_terminations(Time now);
   void end_attempt(Time now);
   Prospect prospect_of(KeeperId id, Time now) const;
+  void watch_spares(Time now);
   void regroup(Time now);
+  void fill_seats(const std::vector<bool>& is_available, Time now);
   void give_up_for_want_of(NodeId machine);
   void begin_attempt(const std::vector<KeeperId>& roster, Time now);
 
@@ -139,6 +148,7 @@ class Coordinator {
   std::vector<Keeper> keepers_;
   std::vector<KeeperId> roster_;
   std::vector<Loss> losses_;
+  Spares spares_;
   Time calls_due_by_;
   Time spares_due_by_ = kNever;
   Time no_attempt_before_{};  // because of ranks that no keeper of ours can tell of
@@ -165,6 +175,7 @@ class Coordinator {
   Terminations terminations_;
   Time jobs_own_failure_at_ = kNever;
   std::optional<NodeId> suspect_;
+  Survey survey_;
 };
 
 }  // namespace sluice

@@ -36,13 +36,36 @@ constexpr Duration longest_separation(SilenceLimit limit) {
   return limit.chosen + std::chrono::minutes(10);
 }
 
+// That of a front's keeper.
 class Lease {
  public:
-  void on_stamp_returned(Time stamp) { latest_ = std::max(latest_, stamp); }
-  Time end(SilenceLimit limit) const { return latest_ + lease_term(limit); }
+  struct Terms {
+    SilenceLimit limit;
+    bool may_restart = false;
+    bool is_remote = false;
+  };
+
+  void set_terms(const Terms& terms) { terms_ = terms; }
+  void on_stamp_returned(Time stamp) { returned_ = std::max(returned_, stamp); }
+  // At least once in each kPulseInterval. It does not revive the lease of ranks that have lost it.
+  void on_turn(bool has_ranks, Time now) {
+    if (!has_ranks || now < end()) ran_at_ = now;
+  }
+  // For a time before which the front is known to begin no other attempt.
+  void stretch_to(Time time) { no_restart_before_ = time; }
+
+  Time end() const {
+    const Time granted = returned_ + lease_term(terms_.limit);
+    if (terms_.may_restart) return std::max(granted, no_restart_before_);
+    if (!terms_.is_remote || terms_.limit.chosen == SilenceLimit::kOff) return kNever;
+    return std::max(granted, ran_at_ + own_lease_term(terms_.limit));
+  }
 
  private:
-  Time latest_{};
+  Terms terms_;
+  Time returned_{};
+  Time ran_at_{};
+  Time no_restart_before_{};
 };
 
 }  // namespace sluice

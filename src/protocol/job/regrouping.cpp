@@ -27,8 +27,10 @@ Regrouping::Regrouping(const Config& config, Port& port, Time now)
       own_{.keeper = config.self,
            .reaches = config.self,
            .ticket = port.random_name(),
-           .longest_grace_ns = config.grace.count()},
+           .longest_grace_ns = config.grace.count(),
+           .spares_left = config.spares},
       peers_(config.machines + config.spares),
+      spares_(config.machines, config.spares),
       quiet_since_(now),
       leading_since_(now),
       last_awake_(now),
@@ -70,8 +72,14 @@ void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
   }
   peer.standing = other;
   peer.heard_at = now;
+  if (own_.news == News::kNone) peer.lent_at = now;
   peer.is_gone = peer.is_line_closed = false;
   own_.longest_grace_ns = std::max(own_.longest_grace_ns, other.longest_grace_ns);
+  survey_.on_knocked(other.keeper, other.knocked_round, other.missed);
+  if (other.keeper <= own_.reaches) {
+    own_.spares_left = other.spares_left;
+    take_part_in(other.round, other.targets);
+  }
   // Taken only once, or the fastest clock would push all others ahead.
   if (other.age_ns > 0 && job_began_at_ == kNever) job_began_at_ = now - Duration(other.age_ns);
   // Of two plans with one number, at most one gets to run.
@@ -103,12 +111,53 @@ Standing Regrouping::standing_for(KeeperId receiver, Time now) const {
   Standing standing = own_;
   standing.quiet_ns = (now - std::min(quiet_since_, now)).count();
   standing.stamp_ns = (now - Time{}).count();
+  standing.targets = targets_of(receiver);
   if (backed_at_ != Time::min()) standing.backed_ago_ns = (now - backed_at_).count();
-  if (const std::optional<Standing>& theirs = peers_.at(receiver).standing) {
+  const std::optional<Standing>& theirs = peers_.at(receiver).standing;
+  if (theirs && own_.news != News::kFailure) {
     standing.your_stamp_ns = theirs->stamp_ns;
     standing.your_ticket = theirs->ticket;
   }
+  if (own_.news != News::kFailure || receiver > config_.self) return standing;
+  standing.lent_to_any_ago_ns = (now - settled_at_).count();
+  for (KeeperId keeper = 0; keeper < std::ssize(peers_); ++keeper) {
+    if (const Time lent_at = peers_[keeper].lent_at; lent_at > settled_at_)
+      standing.lent_ago_ns[keeper] = (now - lent_at).count();
+  }
   return standing;
+}
+
+std::map<KeeperId, std::string> Regrouping::targets_of(KeeperId keeper) const {
+  std::map<KeeperId, std::string> cards;
+  for (const KeeperId target : survey_.targets_of(keeper))
+    cards[target] = target == config_.self ? own_.card : peers_[target].standing.value().card;
+  return cards;
+}
+
+void Regrouping::take_part_in(std::int64_t round, const std::map<KeeperId, std::string>& targets) {
+  if (!targets.empty() && std::exchange(latest_round_, round) != round) port_.knock(round, targets);
+}
+
+void Regrouping::on_knocked(std::int64_t round, const std::vector<KeeperId>& missed) {
+  own_.knocked_round = round;
+  own_.missed = missed;
+  survey_.on_knocked(config_.self, round, missed);
+}
+
+// A keeper that has only just become the lowest has yet to hear the others.
+void Regrouping::watch_spares(Time now) {
+  std::vector<bool> is_seated(peers_.size());
+  for (const KeeperId keeper : plan_.roster) is_seated[keeper] = true;
+  for (KeeperId keeper = 0; is_plan_sound() && keeper < std::ssize(peers_); ++keeper) {
+    const Peer& peer = peers_[keeper];
+    const Duration silence = now - std::max(peer.heard_at, leading_since_);
+    const Prospect prospect = hears(keeper, now)                           ? Prospect::kAvailable
+                              : silence > config_.silence_limit.deadline() ? Prospect::kLost
+                                                                           : Prospect::kInDoubt;
+    if (is_seated[keeper] || !spares_.note(keeper, prospect)) continue;
+    port_.say(spares_.line_for_loss(port_.host_on(plan_.cards[keeper])));
+  }
+  own_.spares_left = spares_.left();
 }
 
 void Regrouping::note_backing(Time now) {
@@ -154,6 +203,7 @@ void Regrouping::take_news(News news, const Outcome& outcome, Time now) {
 void Regrouping::adopt(const Plan& plan, Time now) {
   if (has_ranks_) port_.kill_attempt();
   plan_ = plan;
+  settled_at_ = now;
   quiet_since_ = std::min(quiet_since_, now);
   waiting_since_ = now;
   own_ = {.keeper = own_.keeper,
@@ -164,8 +214,11 @@ void Regrouping::adopt(const Plan& plan, Time now) {
           .quiet_ns = own_.quiet_ns,
           .age_ns = own_.age_ns,
           .longest_grace_ns = own_.longest_grace_ns,
+          .spares_left = own_.spares_left,
           .attempt = plan.attempt,
           .seed = plan.seed};
+  survey_ = {};
+  spares_.on_seated(plan.roster);
   backed_at_ = Time::min();
   for (Peer& peer : peers_) peer.sound_at = Time::min();
   if (std::ranges::count(plan.tickets, own_.ticket) == 0 || has_ranks_) return;
@@ -228,11 +281,13 @@ void Regrouping::advance(Time now) {
   const bool is_plan_due =
       !own_.sees_it_run && own_.news != News::kJobsEnd && plan_.attempt < config_.restarts;
   if (is_plan_due && own_.reaches == config_.self) propose(now);
+  if (own_.reaches == config_.self) watch_spares(now);
 
   own_.have_all_accepted |=
       do_all_machines(now, [](const Standing& each) { return each.phase != Phase::kWaiting; });
   if (own_.have_all_accepted && own_.origin.empty()) own_.origin = own_.seed;
   if (own_.phase != Phase::kAccepted) return;
+  settled_at_ = now;  // a keeper's first lease runs from its acceptance
   if (own_.news != News::kNone || now - accepted_at_ > limit) {
     own_.phase = Phase::kWaiting;
     note_own_outcome(Outcome::of(launchers_failure("a machine was lost as an attempt was to begin",
@@ -257,6 +312,28 @@ bool Regrouping::may_run_elsewhere(Time now, bool counts_the_gone) const {
   for (KeeperId keeper = 0; keeper < std::ssize(peers_); ++keeper)
     unheard += !fresh_standing(keeper, now) && (counts_the_gone || !peers_[keeper].is_gone);
   return unheard >= config_.machines;
+}
+
+// Those present must be enough for a plan, or the missing could back each other.
+bool Regrouping::have_missing_leases_ended(Time now) const {
+  const auto is_present = [&](KeeperId keeper) {
+    const Standing* standing = fresh_standing(keeper, now);
+    return standing && standing->seed == own_.seed && standing->news == News::kFailure &&
+           standing->phase == Phase::kWaiting;
+  };
+  const Duration needed = time_for_old_ranks(true);
+  const Standing own = standing_for(config_.self, now);
+  std::int32_t present = 0;
+  for (KeeperId keeper = 0; keeper < std::ssize(peers_); ++keeper) {
+    if (!is_present(keeper)) continue;
+    ++present;
+    const Standing& standing = keeper == config_.self ? own : peers_[keeper].standing.value();
+    if (Duration(standing.lent_to_any_ago_ns) < needed) return false;
+    for (const auto& [other, ago_ns] : standing.lent_ago_ns) {
+      if (Duration(ago_ns) < needed && !is_present(other)) return false;
+    }
+  }
+  return present >= config_.machines;
 }
 
 // Every lease has run out by then. If more than the suspect are missing, they get time to come
@@ -356,9 +433,10 @@ void Regrouping::propose(Time now) {
                            (missing.empty() || missing == std::vector{suspect});
   // So may one whose cut has healed.
   const bool is_suspect_again = has_suspect && was_ever_lost(plan_.roster[suspect], plan_.losses);
-  const auto roster = next_roster(plan_.roster, is_available, plan_.losses,
-                                  is_suspect_again ? std::optional(suspect) : std::nullopt);
-  if (!roster) return;
+  const Survey::Candidates candidates{own_.outcome, plan_.roster, is_available, plan_.losses,
+                                      is_suspect_again ? std::optional(suspect) : std::nullopt};
+  const auto likely = next_roster(plan_.roster, is_available, plan_.losses, candidates.suspect);
+  if (!likely) return;
   own_.has_enough = true;
   waiting_since_ = now;
 
@@ -366,19 +444,23 @@ void Regrouping::propose(Time now) {
   const bool are_old_ranks_gone = is_first
                                       ? std::ranges::count(is_available, false) == 0
                                       : do_all_machines(now, [](const Standing&) { return true; });
-  if (!are_old_ranks_gone) {
-    // Whatever attempt may still have ranks, one of these keepers was in it, even one that has been
-    // started afresh and has forgotten that.
-    const Duration needed = time_for_old_ranks(has_suspect);
-    const auto is_too_soon = [&](KeeperId keeper) {
-      return Duration(fresh_standing(keeper, now)->quiet_ns) < needed;
-    };
-    if (std::ranges::any_of(*roster, is_too_soon) ||
-        (is_first ? now - started_at_ < config_.start_timeout : is_any_machine_in_doubt(now)))
-      return;
-  }
+  // Whatever attempt may still have ranks, one of these keepers was in it, even one that has been
+  // started afresh and has forgotten that.
+  const bool have_leases_ended = are_old_ranks_gone || have_missing_leases_ended(now);
+  const auto is_too_soon = [&](KeeperId keeper) {
+    return !have_leases_ended &&
+           Duration(fresh_standing(keeper, now)->quiet_ns) < time_for_old_ranks(has_suspect);
+  };
+  if (std::ranges::any_of(*likely, is_too_soon)) return;
+  if (!are_old_ranks_gone &&
+      (is_first ? now - started_at_ < config_.start_timeout : is_any_machine_in_doubt(now)))
+    return;
+  const std::optional<Survey::Seats> seats = survey_.seat(candidates, now);
+  own_.round = survey_.round();
+  take_part_in(own_.round, targets_of(config_.self));
+  if (!seats || std::ranges::any_of(seats->roster, is_too_soon)) return;
 
-  Plan next{plan_.attempt + 1, port_.random_name(), *roster, {}, plan_.cards, plan_.losses};
+  Plan next{plan_.attempt + 1, port_.random_name(), seats->roster, {}, plan_.cards, plan_.losses};
   for (KeeperId keeper = 0; keeper < std::ssize(peers_); ++keeper) {
     if (is_available[keeper]) next.cards[keeper] = fresh_standing(keeper, now)->card;
   }
@@ -386,7 +468,7 @@ void Regrouping::propose(Time now) {
   for (NodeId machine = 0; machine < config_.machines; ++machine) {
     next.tickets.push_back(fresh_standing(next.roster[machine], now)->ticket);
     const bool was_lost = next.roster[machine] != plan_.roster[machine] ||
-                          (has_suspect && machine == suspect) ||
+                          (has_suspect && machine == suspect && !seats->is_blame_refuted) ||
                           (own_.have_all_accepted && std::ranges::count(missing, machine) > 0);
     if (was_lost && !is_first)
       next.losses.push_back({plan_.attempt, machine, plan_.roster[machine]});
@@ -410,8 +492,7 @@ std::vector<NodeId> Regrouping::missing_machines(Time now) const {
 // has most likely had one too and left, and the scheduler will not wait.
 bool Regrouping::is_over(Time now, bool is_hurried) const {
   if (ended_at_ == kNever) return false;
-  const Duration patience =
-      is_hurried ? kFresh : kDefaultSilenceLimit + (config_.spares + 1) * kFresh;
+  const Duration patience = is_hurried ? kFresh : kDefaultSilenceLimit + 2 * kFresh;
   return now - ended_at_ > patience || std::ranges::all_of(peers_, [&](const Peer& peer) {
            return !peer.standing || peer.standing->news == News::kJobsEnd ||
                   ended_at_ - peer.heard_at > patience;

@@ -10,6 +10,10 @@
 // longer than a lease. So an attempt is backed for as long as more keepers than there are spares
 // are sound in it, and its ranks may run for a lease from the last time when that is known to have
 // held.
+//
+// A plan may come sooner. Backing reaches a missing keeper only from one that is present, dates
+// from no later than that one last heard it, and is not passed on after a failure. So its lease
+// ends a term after any of those present last heard any of the missing.
 #pragma once
 
 #include <map>
@@ -19,6 +23,8 @@
 #include "protocol/job/lease.h"
 #include "protocol/job/outcome.h"
 #include "protocol/job/roster.h"
+#include "protocol/job/spares.h"
+#include "protocol/job/survey.h"
 
 namespace sluice {
 
@@ -46,6 +52,13 @@ struct Standing {
   std::int64_t quiet_ns = 0;          // how long it has been in no sound attempt
   std::int64_t age_ns = 0;            // how long ago the first attempt began, as far as it knows
   std::int64_t longest_grace_ns = 0;  // of all keepers that it has heard of
+  std::int32_t spares_left = 0;       // as the lowest keeper counts them
+
+  // A round of the lowest keeper's Survey with the cards of the receiver's targets, and the answer.
+  std::int64_t round = 0;
+  std::map<KeeperId, std::string> targets;
+  std::int64_t knocked_round = 0;
+  std::vector<KeeperId> missed;
 
   // Its own clock, and the latest stamp and ticket that it has had from the receiver. So the
   // receiver knows on its own clock a time after which this was written.
@@ -64,6 +77,9 @@ struct Standing {
   bool may_run_elsewhere = false;  // enough keepers for that are out of reach, and may live
   bool may_have_run_elsewhere = false;  // the same, though they may be gone by now
   std::int64_t backed_ago_ns = -1;      // negative if it was never known to be backed
+  // With news, for a lower keeper: how long ago it last could have backed each keeper, and any.
+  std::map<KeeperId, std::int64_t> lent_ago_ns;
+  std::int64_t lent_to_any_ago_ns = 0;
   News news = News::kNone;
   Outcome outcome;                               // if there is news
   std::map<int, std::int64_t> signal_stamps_ns;  // when it last had SIGUSR1 and SIGUSR2
@@ -91,6 +107,10 @@ class Regrouping {
     virtual void fail_attempt(const JobFailure& failure) = 0;
     virtual void kill_attempt() = 0;
     virtual std::string random_name() = 0;
+    // At the link ports on these cards. Pass what it has missed to on_knocked().
+    virtual void knock(std::int64_t /*round*/, const std::map<KeeperId, std::string>& /*cards*/) {}
+    virtual void say(const std::string& /*line*/) {}
+    virtual std::string host_on(const std::string& card) const { return card; }
   };
   // A keeper that was heard this recently is taken to be there.
   static constexpr Duration kFresh = 3 * kPulseInterval;
@@ -104,6 +124,7 @@ class Regrouping {
   void on_gone(KeeperId keeper) { peers_.at(keeper).is_gone = true; }
   // Its process has closed a connection or is not there, so its host is not frozen.
   void on_line_closed(KeeperId keeper) { peers_.at(keeper).is_line_closed = true; }
+  void on_knocked(std::int64_t round, const std::vector<KeeperId>& missed);
   // Of our own attempt. After the second, no process of it is left here.
   void on_failure(const JobFailure& failure, Time now);
   void on_ended(const Outcome& outcome, Time now);
@@ -142,13 +163,15 @@ class Regrouping {
     Time away_from{};
     bool is_gone = false;
     bool is_line_closed = false;
-    Time ran_at = Time::min();  // its ranks, at this time or later
+    Time lent_at = Time::min();  // when it was last heard before there was news
+    Time ran_at = Time::min();   // its ranks, at this time or later
   };
 
   const Standing* fresh_standing(KeeperId keeper, Time now) const;
   bool do_all_machines(Time now, bool (*condition)(const Standing&)) const;
   Duration time_for_old_ranks(bool is_only_the_suspect_missing) const;
   Duration term_for(Duration grace) const;
+  bool have_missing_leases_ended(Time now) const;
   bool may_run_elsewhere(Time now, bool counts_the_gone) const;
   void note_backing(Time now);
   bool is_any_machine_in_doubt(Time now) const;
@@ -160,6 +183,9 @@ class Regrouping {
   void take_news(Standing::News news, const Outcome& outcome, Time now);
   void note_own_outcome(const Outcome& outcome, Time now);
   void adopt(const Plan& plan, Time now);
+  void watch_spares(Time now);
+  std::map<KeeperId, std::string> targets_of(KeeperId keeper) const;
+  void take_part_in(std::int64_t round, const std::map<KeeperId, std::string>& targets);
   void propose(Time now);
 
   const Config config_;
@@ -168,10 +194,14 @@ class Regrouping {
   Standing own_;
   Plan plan_;
   std::vector<Peer> peers_;
+  Spares spares_;
+  Survey survey_;                  // while we are the lowest
+  std::int64_t latest_round_ = 0;  // in which we have knocked
   bool may_restart_ = true;
   bool has_ranks_ = false;  // perhaps of an earlier plan
   Time quiet_since_;        // kNever in a sound attempt
   Time accepted_at_{};
+  Time settled_at_{};  // in plan_: when we adopted it, or last waited for all to accept it
   Time backed_at_ = Time::min();  // when plan_ was last known to be so
   Time leading_since_;            // when we last heard a lower keeper
   Time last_awake_;

@@ -13,6 +13,9 @@ namespace sluice {
 // Keepers are numbered as they were started, the spares last.
 using KeeperId = std::int32_t;
 
+// Whether a keeper could take part in the next attempt.
+enum class Prospect : std::uint8_t { kAvailable, kInDoubt, kLost };
+
 struct Loss {
   std::int32_t attempt = 0;
   NodeId machine = 0;

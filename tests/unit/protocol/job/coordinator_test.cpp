@@ -1,8 +1,6 @@
+#include "protocol/job/coordinator.h"
+
 #include <gtest/gtest.h>
-
-#include <cstdlib>
-
-#include "simulated_launch.h"
 
 namespace sluice {
 namespace {
@@ -119,29 +117,6 @@ TEST(Coordinator, WaitsOutTheLeaseOfAMachineThatIsLostInTheLastAttempt) {
   EXPECT_GT(now - Time{}, lease_term({}));
   EXPECT_LT(now - Time{}, lease_term({}) + 2 * kLeaseSlack);
   EXPECT_EQ(front.outcome().exit_code, kExitLostMachine);
-}
-
-// LAUNCH_SEEDS asks for more.
-TEST(SimulatedLaunch, KeepsItsPromisesUnderRandomFaults) {
-  const char* const asked = std::getenv("LAUNCH_SEEDS");
-  const unsigned seeds = asked ? std::stoul(asked) : 3000;
-  unsigned saved_by_a_spare = 0;
-  for (unsigned seed = 0; seed < seeds; ++seed) {
-    SimulatedLaunch launch(seed);
-    ASSERT_EQ(launch.run(), "") << "seed " << seed;
-    const Coordinator& front = launch.coordinator();
-    if (front.outcome().exit_code == 0 && !front.losses().empty()) ++saved_by_a_spare;
-  }
-  EXPECT_GT(saved_by_a_spare, seeds / 10);
-}
-
-TEST(SimulatedLaunch, NoticesALeaseThatIsNotKeptTo) {
-  for (const auto bug :
-       {SimulatedLaunch::Bug::kLeaseAlwaysRenewed, SimulatedLaunch::Bug::kLeaseIgnored}) {
-    unsigned seed = 0;
-    while (seed < 20'000 && SimulatedLaunch(seed, bug).run() != "two attempts ran at once") ++seed;
-    EXPECT_LT(seed, 20'000U);
-  }
 }
 
 }  // namespace

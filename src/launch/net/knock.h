@@ -1,0 +1,44 @@
+// Finds out whether a TCP port is open without completing a call, so that its owner sees nothing.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/types.h"
+#include "os/file_descriptor.h"
+#include "os/socket_address.h"
+
+namespace sluice::launch {
+
+// The kernel repeats it for as long as the object lives. An answer causes no event, so ask for it.
+class Knock {
+ public:
+  enum class Answer : std::uint8_t { kNone, kOpen, kRefused };
+
+  explicit Knock(const os::SocketAddress& address);
+  Answer answer();
+
+ private:
+  os::FileDescriptor socket_;
+  Answer answer_ = Answer::kNone;
+};
+
+// A keeper's part in one round of a Survey.
+class Knocks {
+ public:
+  using Targets = std::map<std::int32_t, os::SocketAddress>;  // by keeper
+  Knocks(std::int64_t round, const Targets& targets);
+
+  std::int64_t round() const { return round_; }
+  // The keepers whose ports have not been found open, once all have been or the time is up.
+  std::optional<std::vector<std::int32_t>> missed();
+  static Time next_look();
+
+ private:
+  std::int64_t round_;
+  std::map<std::int32_t, Knock> awaited_;
+  Time ends_at_;
+};
+
+}  // namespace sluice::launch

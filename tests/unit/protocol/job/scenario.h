@@ -1,0 +1,98 @@
+// A job and the faults that strike it, for the simulator of launches.
+#pragma once
+
+#include <random>
+#include <vector>
+
+#include "protocol/job/roster.h"
+
+namespace sluice::simulated {
+
+using std::chrono::seconds;
+
+enum class Mode : std::uint8_t { kFront, kJoin };
+
+struct Fault {
+  enum class Kind : std::uint8_t {
+    // These last for `length`.
+    kFrozen,
+    kCut,
+    kDeaf,  // this and the next concern only the launcher's network
+    kMute,
+    kDataCard,
+    kDataSwitch,   // the victims still reach each other
+    kPath,         // between the first victim and the next keeper
+    kFrontPaused,  // nothing under --join
+    // After these the hosts come back with an empty disk.
+    kPowerLoss,
+    kKilled,  // every process, while the kernel refuses calls
+    kKeeperKilled,
+    kShutdown,
+    // These take no time.
+    kRankKilled,
+    kAbort,
+  };
+  static constexpr Duration kForGood = std::chrono::hours(100);
+
+  bool is_short() const { return kind < Kind::kPowerLoss && length < seconds(10); }
+  bool strikes(KeeperId id) const { return id >= first && id < first + victims; }
+
+  Kind kind = Kind::kFrozen;
+  Duration at{};  // after the first attempt has begun to work
+  KeeperId first = 0;
+  std::int32_t victims = 1;
+  Duration length = kForGood;
+};
+
+struct Scenario {
+  enum class PlantedBug : std::uint8_t {
+    kNone,
+    kLeaseAlwaysRenewed,
+    kLeaseIgnored,
+    kGraceOutlastsLease,
+    kKnocksAlwaysAnswered,
+  };
+
+  static Scenario draw(Mode mode, unsigned seed) {
+    std::mt19937 random(seed);
+    const auto below = [&random](int end) { return static_cast<int>(random() % end); };
+    Scenario job{.mode = mode, .seed = seed};
+    const bool is_join = mode == Mode::kJoin;
+    job.machines = 1 + is_join + below(below(8) == 0 ? 16 : 5);
+    job.spares = below(is_join ? job.machines : job.machines + 3);
+    job.restarts = is_join + below(5);
+    job.grace = seconds(below(3) != 0 ? 10 : is_join ? 60 : 120);
+    job.ranks_leave_at_once = false;
+    job.late_verdicts = seconds(below(4) == 0 ? below(10) : 0);
+    job.work = seconds(5 + below(150));
+    Duration at{};
+    for (int count = below(2) == 0 ? 1 : below(7); count > 0; --count) {
+      Fault& fault = job.faults.emplace_back();
+      fault.kind = static_cast<Fault::Kind>(below(static_cast<int>(Fault::Kind::kAbort) + 1));
+      fault.at = at += std::chrono::milliseconds(below(50'000));
+      fault.first = below(3) == 0 ? 0 : below(job.keepers());
+      if (below(4) == 0)
+        fault.victims += below(std::min(job.spares + 1, job.keepers() - fault.first));
+      if (const int span = below(3); span > 0)
+        fault.length =
+            std::chrono::milliseconds(span == 1 ? below(9'500) : 12'000 + below(100'000));
+    }
+    return job;
+  }
+
+  std::int32_t keepers() const { return machines + spares; }
+
+  Mode mode = Mode::kFront;
+  std::int32_t machines = 8;
+  std::int32_t spares = 1;
+  std::int32_t restarts = 1;
+  Duration grace = seconds(10);
+  bool ranks_leave_at_once = true;  // after their error; or else some use half or all of the grace
+  Duration late_verdicts{};         // an agent may take up to 30 s
+  Duration work = seconds(100);     // which each attempt does from the start
+  std::vector<Fault> faults;
+  unsigned seed = 0;
+  PlantedBug bug = PlantedBug::kNone;
+};
+
+}  // namespace sluice::simulated

@@ -1,0 +1,248 @@
+#include "simulated_hosts.h"
+
+namespace sluice::simulated {
+namespace {
+
+using Kind = Fault::Kind;
+using Bug = Scenario::PlantedBug;
+
+constexpr Duration kFusesDelay = seconds(1);
+
+JobFailure verdict(NodeId by, NodeId on) {
+  return {.declared_by = by, .blame = Blame::on_machine(on)};
+}
+
+}  // namespace
+
+std::string Hosts::run() {
+  const Time limit = now_ + std::chrono::hours(2);
+  for (; !is_over() && broken_.empty(); now_ += kStep) {
+    if (now_ > limit) return "the job never ended";
+    while (struck_.size() < job_.faults.size() && working_since_ != kNever &&
+           now_ >= working_since_ + job_.faults[struck_.size()].at) {
+      const Fault fault = struck_.emplace_back(job_.faults[struck_.size()]);
+      for (KeeperId id = fault.first; fault.strikes(id); ++id) strike(fault, id);
+    }
+    for (KeeperId id = 0; id < job_.keepers(); ++id) run_host(id);
+    do_work();
+    run_launchers();
+    std::set<const Attempt*> running;
+    for (KeeperId id = 0; id < job_.keepers(); ++id) {
+      // Under --join an agent starts its ranks only once its links are up.
+      const std::optional<Ranks>& ranks = hosts_[id].ranks;
+      if (ranks && is_awake(id) && (job_.mode == Mode::kFront || ranks->attempt->is_past_init))
+        running.insert(ranks->attempt);
+    }
+    if (running.size() > 1) return "two attempts ran at once";
+  }
+  return broken_.empty() ? judge_the_end() : broken_;
+}
+
+std::string Hosts::judge_the_end() const {
+  if (job_.mode == Mode::kFront && attempts() > job_.restarts + 1) return "too many attempts";
+  std::int32_t grave = 0;
+  std::int32_t victims = 0;
+  Duration calm_from = Duration::min();
+  for (const Fault& fault : struck_) {
+    if (fault.kind == Kind::kAbort)
+      return struck_.size() == 1 && attempts() > 1 ? "a job was restarted after its own error" : "";
+    // Short faults in quick succession may add up.
+    const bool is_grave = !fault.is_short() || fault.at < calm_from;
+    if (fault.is_short()) calm_from = std::max(calm_from, fault.at + fault.length + seconds(10));
+    grave += is_grave;
+    victims += is_grave ? fault.victims : 0;
+    // That is a cut-off front, or a stop that the user has asked for.
+    if (is_grave && fault.first == 0 && fault.victims >= job_.machines) return "";
+  }
+  if (grave == 0 && (!has_succeeded_ || attempts() > 1))
+    return "a short fault was more than a delay";
+  if (grave > job_.restarts || victims > job_.spares) return "";
+  if (!has_succeeded_)
+    return "a job failed with a spare for each loss and a restart for each fault";
+  // Either end of a path may be replaced, and the larger side of a switch stays.
+  if (struck_.size() != 1 || struck_[0].kind == Kind::kPath ||
+      (struck_[0].kind == Kind::kDataSwitch && 2 * victims >= job_.keepers()))
+    return "";
+  for (NodeId machine = 0; machine < job_.machines; ++machine) {
+    if (last_roster()[machine] != machine && !struck_[0].strikes(machine))
+      return "a sound machine lost its seat";
+  }
+  return "";
+}
+
+void Hosts::note_exit_code(std::int32_t code, const std::string& attempt) {
+  if (code != 0) return;
+  has_succeeded_ = true;
+  if (attempts_.at(attempt).work_left > Duration{}) broken_ = "exit code 0 for an unfinished job";
+}
+
+void Hosts::strike(const Fault& fault, KeeperId id) {
+  Host& host = hosts_[id];
+  const auto extend = [&](Time& until) { until = std::max(until, now_ + fault.length); };
+  const Kind kind = fault.kind;
+  if (can_hear(id)) host.deaf_since = now_;
+  if (kind == Kind::kFrozen) extend(host.frozen_until);
+  if (kind == Kind::kCut || kind == Kind::kDeaf) extend(host.deaf_until);
+  if (kind == Kind::kCut || kind == Kind::kMute) extend(host.mute_until);
+  if (kind == Kind::kCut || kind == Kind::kDataCard || kind == Kind::kDataSwitch) {
+    extend(host.data_cut_until);
+    host.data_side = kind == Kind::kDataSwitch ? fault.first : id;
+  }
+  if (kind == Kind::kPath && id == fault.first) extend(host.path_cut_until);
+  if (kind == Kind::kFrontPaused)
+    front_paused_until_ = now_ + std::min<Duration>(fault.length, seconds(200));
+  if (kind == Kind::kPowerLoss) host.has_power = false;
+  if (kind == Kind::kPowerLoss || kind == Kind::kKilled) {
+    host.ranks.reset();
+    lose_keeper(id, fault.length);
+  }
+  if (!is_awake(id) || !host.has_keeper) return;
+  if (kind == Kind::kKeeperKilled) {
+    lose_keeper(id, fault.length);
+    if (host.ranks) fail(id, verdict(host.ranks->machine, host.ranks->machine));
+  }
+  if (kind == Kind::kShutdown) {
+    host.off_at = now_ + seconds(1 + draw(15));
+    host.back_at = host.off_at + fault.length;
+    on_shutdown(id);
+  }
+  if (kind == Kind::kRankKilled && host.ranks) fail(id, {.blame = Blame::on_rank()});
+  if (kind == Kind::kAbort && host.ranks) fail(id, {});
+}
+
+void Hosts::lose_keeper(KeeperId id, Duration length) {
+  hosts_[id].back_at = now_ + length;
+  hosts_[id].round = 0;
+  if (std::exchange(hosts_[id].has_keeper, false)) on_keeper_lost(id);
+}
+
+bool Hosts::has_data_path(KeeperId one, KeeperId other) const {
+  const auto side_of = [this](KeeperId id) {
+    return now_ < hosts_[id].data_cut_until ? hosts_[id].data_side : -1;
+  };
+  const bool is_path_cut =
+      std::abs(one - other) == 1 && now_ < hosts_[std::min(one, other)].path_cut_until;
+  return is_awake(one) && is_awake(other) && side_of(one) == side_of(other) && !is_path_cut;
+}
+
+// A binary tree, and a chain for the halos.
+std::vector<NodeId> Hosts::neighbours_of(NodeId machine) const {
+  std::vector<NodeId> all{(machine - 1) / 2, 2 * machine + 1, 2 * machine + 2, machine - 1,
+                          machine + 1};
+  std::erase_if(all,
+                [&](NodeId each) { return each < 0 || each == machine || each >= job_.machines; });
+  return all;
+}
+
+void Hosts::start_ranks(KeeperId id, const std::string& attempt,
+                        const std::vector<KeeperId>& roster) {
+  const auto [entry, is_new] = attempts_.try_emplace(attempt, Attempt{roster, job_.work});
+  if (is_new) latest_ = attempt;
+  if (hosts_[id].ranks) broken_ = "two attempts ran at once";
+  const auto machine = static_cast<NodeId>(std::ranges::find(roster, id) - roster.begin());
+  hosts_[id].ranks = Ranks{&entry->second, machine, now_, now_};
+}
+
+void Hosts::fail(KeeperId id, const JobFailure& failure) {
+  std::optional<Ranks>& ranks = hosts_[id].ranks;
+  if (!ranks || !ranks->attempt->failures.try_emplace(ranks->machine, failure).second) return;
+  const Duration grace = job_.grace + seconds(job_.bug == Bug::kGraceOutlastsLease ? 20 : 0);
+  ranks->ends_at = now_ + (job_.ranks_leave_at_once ? Duration{} : grace * draw(3) / 2);
+  if (hosts_[id].has_keeper) on_failure(id, failure);
+}
+
+void Hosts::kill_ranks(KeeperId id, const JobFailure& failure) {
+  fail(id, failure);
+  if (hosts_[id].ranks) hosts_[id].ranks->ends_at = now_;
+}
+
+void Hosts::keep_lease(KeeperId id, Time end) {
+  std::optional<Ranks>& ranks = hosts_[id].ranks;
+  if (!ranks || job_.bug == Bug::kLeaseIgnored) return;
+  if (job_.bug == Bug::kGraceOutlastsLease) end += seconds(20);
+  ranks->lease_end = end;
+  if (now_ >= end)
+    kill_ranks(id, launchers_failure("lost touch", Blame::on_machine(ranks->machine)));
+}
+
+void Hosts::knock(KeeperId id, std::int64_t round, const std::vector<KeeperId>& targets) {
+  hosts_[id].round = round;
+  hosts_[id].missed = targets;
+  hosts_[id].knocked_at = now_;
+}
+
+void Hosts::run_host(KeeperId id) {
+  Host& host = hosts_[id];
+  if (now_ >= host.off_at) {
+    host.off_at = kNever;
+    host.ranks.reset();
+    lose_keeper(id, host.back_at - now_);
+    host.has_power = false;
+  }
+  if (!host.has_keeper && now_ >= host.back_at) {
+    host.has_power = true;
+    if (is_awake(id)) start_keeper(id);
+    if (host.has_keeper) host.back_at = kNever;
+  }
+  // The kernel does this even on a frozen host, whose keeper learns of it when it wakes.
+  const bool has_fuse_blown = host.ranks && now_ - kFusesDelay >= host.ranks->lease_end;
+  if (!is_awake(id)) return;
+  if (has_fuse_blown)
+    kill_ranks(id, launchers_failure("fuse", Blame::on_machine(host.ranks->machine)));
+  if (host.ranks && run_agent(id)) ++linked_machines_[host.ranks->attempt];
+  if (host.round == 0) return;
+  std::erase_if(host.missed, [&](KeeperId target) {
+    return job_.bug == Bug::kKnocksAlwaysAnswered ||
+           (has_data_path(id, target) && hosts_[target].has_keeper);
+  });
+  if (host.missed.empty() || now_ - host.knocked_at >= Survey::kTimeToKnock)
+    on_knocked(id, std::exchange(host.round, 0), host.missed);
+}
+
+// Returns whether it is sound, and has all its links.
+bool Hosts::run_agent(KeeperId id) {
+  Ranks& ranks = *hosts_[id].ranks;
+  Attempt& attempt = *ranks.attempt;
+  const NodeId self = ranks.machine;
+  const bool is_done = attempt.work_left <= Duration{} && !attempt.failures.contains(self);
+  if (is_done || now_ >= ranks.ends_at) {
+    const Outcome outcome = is_done ? Outcome{} : Outcome::of(attempt.failures.at(self));
+    hosts_[id].ranks.reset();
+    if (hosts_[id].has_keeper) on_ended(id, outcome);
+    return false;
+  }
+  if (now_ - std::exchange(ranks.ran_at, now_) > kDefaultSilenceLimit)
+    fail(id, verdict(self, self));
+  bool has_all_links = true;
+  for (const NodeId neighbour : neighbours_of(self)) {
+    const KeeperId other = attempt.roster[neighbour];
+    const bool has_path = has_data_path(id, other);
+    const bool is_there = hosts_[other].ranks && hosts_[other].ranks->attempt == &attempt;
+    Time& seen_at = ranks.neighbours_seen_at.try_emplace(neighbour, ranks.began).first->second;
+    // A link that is back, or is refused, is judged by the limit itself.
+    const Duration patience = !attempt.is_past_init ? kStartTimeout
+                              : has_path            ? kDefaultSilenceLimit
+                                         : SilenceLimit{}.deadline() + job_.late_verdicts;
+    const auto theirs = attempt.failures.find(neighbour);
+    if (has_path && theirs != attempt.failures.end() && now_ - seen_at <= patience) {
+      fail(id, JobFailure(theirs->second));
+    } else if (now_ - seen_at > patience) {
+      fail(id, verdict(self, neighbour));
+    }
+    if (has_path && is_there) seen_at = now_;
+    has_all_links &= has_path && is_there;
+  }
+  return has_all_links && !attempt.failures.contains(self);
+}
+
+void Hosts::do_work() {
+  for (const auto& [attempt, machines] : std::exchange(linked_machines_, {})) {
+    if (machines < job_.machines) continue;
+    attempt->work_left -= kStep;
+    if (std::exchange(attempt->is_past_init, true)) continue;
+    Time& first = working_since_ == kNever ? working_since_ : resumed_at_;
+    first = std::min(first, now_);
+  }
+}
+
+}  // namespace sluice::simulated

@@ -1,0 +1,174 @@
+// Whole jobs with a front and under `--join`, under generated faults and under chosen ones.
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <memory>
+
+#include "simulated_front.h"
+#include "simulated_peers.h"
+
+namespace sluice::simulated {
+namespace {
+
+using Kind = Fault::Kind;
+using Bug = Scenario::PlantedBug;
+
+std::unique_ptr<Hosts> launch(const Scenario& job) {
+  if (job.mode == Mode::kFront) return std::make_unique<Front>(job);
+  return std::make_unique<Peers>(job);
+}
+
+unsigned number_in(const char* variable, unsigned otherwise) {
+  const char* const text = std::getenv(variable);
+  return text ? std::stoul(text) : otherwise;
+}
+
+std::string describe(const Scenario& job, const Hosts& hosts) {
+  std::string text =
+      fmt::format("seed {}: {} machines, {} spares, {} restarts, grace {}, work {}, {} attempts",
+                  job.seed, job.machines, job.spares, job.restarts, in_seconds(job.grace),
+                  in_seconds(job.work), hosts.attempts());
+  for (const Fault& fault : job.faults) {
+    text += fmt::format("\n  at {}, kind {} strikes {} from keeper {} on, for {}",
+                        in_seconds(fault.at), static_cast<int>(fault.kind), fault.victims,
+                        fault.first, in_seconds(fault.length));
+  }
+  for (const std::string& line : hosts.lines()) text += "\n  sluice: " + line;
+  return text;
+}
+
+class SimulatedLaunch : public testing::TestWithParam<Mode> {
+ protected:
+  static std::unique_ptr<Hosts> outlive(Scenario job) {
+    job.mode = GetParam();
+    std::unique_ptr<Hosts> hosts = launch(job);
+    EXPECT_EQ(hosts->run(), "") << describe(job, *hosts);
+    EXPECT_TRUE(hosts->has_succeeded());
+    return hosts;
+  }
+
+  static bool is_noticed(Bug bug, const std::string& complaint) {
+    for (unsigned seed = 0; seed < 20'000; ++seed) {
+      Scenario job = Scenario::draw(GetParam(), seed);
+      job.bug = bug;
+      if (launch(job)->run().starts_with(complaint)) return true;
+    }
+    return false;
+  }
+};
+
+// LAUNCH_SEEDS asks for more, from LAUNCH_FIRST_SEED on.
+TEST_P(SimulatedLaunch, KeepsItsPromisesUnderGeneratedFaults) {
+  const unsigned first = number_in("LAUNCH_FIRST_SEED", 0);
+  const unsigned seeds = number_in("LAUNCH_SEEDS", GetParam() == Mode::kFront ? 3000 : 2000);
+  unsigned saved = 0;
+  for (unsigned seed = first; seed < first + seeds; ++seed) {
+    const Scenario job = Scenario::draw(GetParam(), seed);
+    const std::unique_ptr<Hosts> hosts = launch(job);
+    EXPECT_EQ(hosts->run(), "") << describe(job, *hosts);
+    saved += hosts->has_succeeded() && hosts->attempts() > 1;
+  }
+  EXPECT_GE(saved, seeds / 10);
+}
+
+TEST_P(SimulatedLaunch, NoticesALeaseThatIsNotKeptTo) {
+  EXPECT_TRUE(is_noticed(Bug::kLeaseIgnored, "two attempts"));
+  EXPECT_TRUE(is_noticed(Bug::kGraceOutlastsLease, "two attempts"));
+}
+
+// The pulses that a cut has held up get through in a moment between it and the next one.
+TEST(SimulatedFront, NoticesALeaseThatIsRenewedByHeldUpPulses) {
+  int noticed = 0;
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    Scenario job{.machines = 2,
+                 .grace = seconds(120),
+                 .ranks_leave_at_once = false,
+                 .faults = {{Kind::kMute, seconds(5), 1, 1, seconds(27)},
+                            {Kind::kMute, seconds(32) + Hosts::kStep, 1}},
+                 .seed = seed};
+    EXPECT_EQ(Front(job).run(), "");
+    job.bug = Bug::kLeaseAlwaysRenewed;
+    noticed += Front(job).run() == "two attempts ran at once";
+  }
+  EXPECT_GT(noticed, 0);
+}
+
+TEST_P(SimulatedLaunch, NoticesARestartThatIgnoresTheEvidence) {
+  EXPECT_TRUE(is_noticed(Bug::kKnocksAlwaysAnswered, "a job failed with a spare"));
+}
+
+TEST_P(SimulatedLaunch, OutlivesItsFirstRackInOneRestart) {
+  for (const Kind kind :
+       {Kind::kPowerLoss, Kind::kFrozen, Kind::kKilled, Kind::kDataSwitch, Kind::kDataCard}) {
+    const auto hosts = outlive(
+        {.machines = 64, .spares = 16, .work = seconds(10), .faults = {{kind, seconds(5), 0, 16}}});
+    EXPECT_EQ(hosts->attempts(), 2);
+    EXPECT_LT(hosts->time_lost(),
+              seconds(kind == Kind::kDataSwitch || kind == Kind::kDataCard ? 27 : 36));
+  }
+}
+
+TEST_P(SimulatedLaunch, ASpareInTheRackThatHasLostItsSwitchGetsNoSeat) {
+  const auto hosts = outlive({.spares = 4, .faults = {{Kind::kDataSwitch, seconds(5), 6, 4}}});
+  EXPECT_EQ(hosts->last_roster(), (std::vector{0, 1, 2, 3, 4, 5, 10, 11}));
+}
+
+TEST_P(SimulatedLaunch, OneEndOfABrokenPathIsReplaced) {
+  const auto hosts = outlive({.faults = {{Kind::kPath, seconds(5), 3}}});
+  EXPECT_EQ(hosts->attempts(), 2);
+}
+
+TEST_P(SimulatedLaunch, AShortCutAfterThreeLossesIsOnlyADelay) {
+  for (Duration at = seconds(70); at < seconds(110); at += seconds(2)) {
+    const auto hosts = outlive(
+        {.spares = 3,
+         .restarts = 3,
+         .faults = {{Kind::kPowerLoss, seconds(5), 1, 3}, {Kind::kCut, at, 6, 1, seconds(7)}}});
+    EXPECT_EQ(hosts->attempts(), 2);
+  }
+}
+
+TEST_P(SimulatedLaunch, AShortFaultOfACardAsTheRestartIsDueCostsNoSeat) {
+  for (Duration at = seconds(25); at < seconds(65); at += seconds(1)) {
+    const auto hosts = outlive(
+        {.spares = 3,
+         .faults = {{Kind::kPowerLoss, seconds(5), 1}, {Kind::kDataCard, at, 6, 1, seconds(9)}}});
+    EXPECT_EQ(hosts->last_roster()[6], 6);
+  }
+}
+
+TEST_P(SimulatedLaunch, SaysOnceThatASpareIsLost) {
+  const auto hosts = outlive({.spares = 2, .faults = {{Kind::kPowerLoss, seconds(5), 9}}});
+  EXPECT_EQ(hosts->lines(),
+            std::vector<std::string>{"a spare (host9) is lost; the job has 1 left"});
+}
+
+TEST(SimulatedFront, AsksForNoRerunWhileAnEarlierKeepersRanksMayRun) {
+  for (unsigned seed = 0; seed < 10; ++seed) {
+    EXPECT_EQ(Front({.machines = 3,
+                     .spares = 0,
+                     .grace = seconds(120),
+                     .ranks_leave_at_once = false,
+                     .faults = {{Kind::kPowerLoss, seconds(5), 0},
+                                {Kind::kKeeperKilled, seconds(17), 1, 1, seconds(1)}},
+                     .seed = seed})
+                  .run(),
+              "");
+  }
+}
+
+TEST(SimulatedFront, AShutdownInTheLastAttemptDoesNotCutShortTheWaitForAFrozenHost) {
+  EXPECT_EQ(Front({.faults = {{Kind::kRankKilled, seconds(5), 0},
+                              {Kind::kFrozen, seconds(30), 0},
+                              {Kind::kShutdown, seconds(30), 1}}})
+                .run(),
+            "");
+}
+
+INSTANTIATE_TEST_SUITE_P(, SimulatedLaunch, testing::Values(Mode::kFront, Mode::kJoin),
+                         [](const auto& each) {
+                           return each.param == Mode::kFront ? "Front" : "Join";
+                         });
+
+}  // namespace
+}  // namespace sluice::simulated
