@@ -72,7 +72,9 @@ class OverSsh(ssh_hosts.SshTest):
         new = self.start("--hosts", network.address(1), *job)
         new.wait_ready(1)
         self.assertFalse(rank.is_still_its_own(), OVERLAP)
-        wait_until(lambda: not list(self.directory.glob(".sluice*")), "the sign to go")
+        wait_until(lambda: not list(self.directory.glob(".sluice-orphans-*")), "the sign to go")
+        (self.directory / "never").touch()
+        self.assertEqual((new.code, list(self.directory.glob(".sluice*"))), (0, []))
 
     def test_a_rerun_without_a_front_waits_for_ranks_whose_front_has_fallen_silent(self):
         job = ("-n", 1, subject(), "until", "never")
