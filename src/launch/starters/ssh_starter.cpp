@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <cstring>
 #include <iostream>
 #include <map>
 
 #include "launch/net/interfaces.h"
+#include "launch/net/sockets.h"
 #include "launch/process/surroundings.h"
 #include "launch/starters/commands.h"
 #include "launch/starters/login_command.h"
@@ -166,7 +168,14 @@ bool is_echo_of_invitation(std::string_view line) {
 Invitation invitation_from_ssh() try {
   std::string line;
   if (isatty(STDIN_FILENO) == 0) std::getline(std::cin, line);
-  return Message::parse(line).get<Invitation>();
+  auto invitation = Message::parse(line).get<Invitation>();
+  // Behind NAT the front does not know the address by which it has just reached us.
+  const char* const login = std::getenv("SSH_CONNECTION");
+  const std::string seen_as(login ? std::string_view(login, std::strcspn(login, " ")) : "");
+  if (!invitation.hosts.empty() && address_in_numbers(seen_as) &&
+      std::ranges::count(invitation.hosts, seen_as) == 0)
+    invitation.hosts.push_back(seen_as);
+  return invitation;
 } catch (const Message::exception&) {
   refuse_usage(
       "`sluice run` starts `sluice keeper` by itself, and SLUICE_SSH must pass its input on, "
