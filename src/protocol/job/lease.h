@@ -14,7 +14,14 @@ namespace sluice {
 
 inline constexpr Duration kPulseInterval = std::chrono::seconds(1);
 
-// It leaves ranks the time to get their job-fatal error, and the usual grace.
+// A restart waits for this one, so it only leaves ranks that are cut off the time for their error.
+constexpr Duration short_lease_term(SilenceLimit limit) {
+  return limit.deadline() + 2 * kPulseInterval;
+}
+// A fuse blows a second after the lease's end. The rest is for the kernel to kill the ranks.
+inline constexpr Duration kTimeToKill = std::chrono::milliseconds(2500);
+
+// Where no restart waits, ranks also get the usual grace. A rerun goes by this term.
 constexpr Duration lease_term(SilenceLimit limit) {
   return limit.deadline() + std::chrono::seconds(10);
 }
@@ -55,10 +62,10 @@ class Lease {
   void stretch_to(Time time) { no_restart_before_ = time; }
 
   Time end() const {
-    const Time granted = returned_ + lease_term(terms_.limit);
-    if (terms_.may_restart) return std::max(granted, no_restart_before_);
+    if (terms_.may_restart)
+      return std::max(returned_ + short_lease_term(terms_.limit), no_restart_before_);
     if (!terms_.is_remote || terms_.limit.chosen == SilenceLimit::kOff) return kNever;
-    return std::max(granted, ran_at_ + own_lease_term(terms_.limit));
+    return std::max(returned_ + lease_term(terms_.limit), ran_at_ + own_lease_term(terms_.limit));
   }
 
  private:

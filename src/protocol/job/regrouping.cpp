@@ -16,7 +16,7 @@ using Phase = Standing::Phase;
 using News = Standing::News;
 
 // Beyond the wait for old ranks, for the keepers to find each other.
-constexpr Duration kTimeToGather = 20s;
+constexpr Duration kTimeToGather = 30s;
 
 }  // namespace
 
@@ -168,9 +168,14 @@ void Regrouping::note_backing(Time now) {
   backed_at_ = std::max(backed_at_, times[config_.spares]);
 }
 
-// The backing ends with a failure, after which the ranks are still owed their grace.
+// The backing ends with a failure, after which the ranks are still owed their grace, even if the
+// news meets a short fault. If the survivors of a loss may be too few to back each other, it ends
+// with the loss, and they have yet to notice that.
 Duration Regrouping::term_for(Duration grace) const {
-  return std::max(lease_term(config_.silence_limit), config_.silence_limit.deadline() + grace);
+  const SilenceLimit limit = config_.silence_limit;
+  if (config_.machines <= 2 * config_.spares)
+    return std::max(lease_term(limit), limit.deadline() + grace);
+  return std::max(short_lease_term(limit), limit.chosen + 2 * kPulseInterval + grace);
 }
 
 Time Regrouping::lease_end(Time now) const {
@@ -339,7 +344,6 @@ bool Regrouping::have_missing_leases_ended(Time now) const {
 // Every lease has run out by then. If more than the suspect are missing, they get time to come
 // back.
 Duration Regrouping::time_for_old_ranks(bool is_only_the_suspect_missing) const {
-  constexpr Duration kTimeToKill = 3s;
   return term_for(Duration(own_.longest_grace_ns) + (is_only_the_suspect_missing ? 0s : 10s)) +
          kTimeToKill;
 }

@@ -65,11 +65,11 @@ int second_of_restart(int heard_from, int heard_until) {
 }
 
 TEST(Coordinator, PulsesThatACutHasHeldUpDoNotPutOffTheRestart) {
-  EXPECT_EQ(second_of_restart(27, 27), 36);
+  EXPECT_EQ(second_of_restart(17, 17), 25);
 }
 
 TEST(Coordinator, AMachineThatIsBackAfterACutKeepsItsLease) {
-  EXPECT_EQ(second_of_restart(27, 100), 136);
+  EXPECT_EQ(second_of_restart(17, 100), 125);
 }
 
 TEST(Coordinator, DoesNotAskForTheRerunOfAJobThatMayStillRun) {

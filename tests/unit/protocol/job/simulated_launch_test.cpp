@@ -83,8 +83,8 @@ TEST(SimulatedFront, NoticesALeaseThatIsRenewedByHeldUpPulses) {
     Scenario job{.machines = 2,
                  .grace = seconds(120),
                  .ranks_leave_at_once = false,
-                 .faults = {{Kind::kMute, seconds(5), 1, 1, seconds(27)},
-                            {Kind::kMute, seconds(32) + Hosts::kStep, 1}},
+                 .faults = {{Kind::kMute, seconds(5), 1, 1, seconds(21)},
+                            {Kind::kMute, seconds(26) + Hosts::kStep, 1}},
                  .seed = seed};
     EXPECT_EQ(Front(job).run(), "");
     job.bug = Bug::kLeaseAlwaysRenewed;
@@ -103,8 +103,7 @@ TEST_P(SimulatedLaunch, OutlivesItsFirstRackInOneRestart) {
     const auto hosts = outlive(
         {.machines = 64, .spares = 16, .work = seconds(10), .faults = {{kind, seconds(5), 0, 16}}});
     EXPECT_EQ(hosts->attempts(), 2);
-    EXPECT_LT(hosts->time_lost(),
-              seconds(kind == Kind::kDataSwitch || kind == Kind::kDataCard ? 27 : 36));
+    EXPECT_LT(hosts->time_lost(), seconds(27));
   }
 }
 
