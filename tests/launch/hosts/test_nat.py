@@ -18,6 +18,7 @@ class Nat(ssh_hosts.SshTest):
                     ip daddr {network.HUB} drop; }}
                 chain inward {{ type nat hook prerouting priority -100
                     ip daddr {PUBLIC} dnat to {network.HUB}; }}
-                chain outward {{ type nat hook postrouting priority 100; oif hub snat to {PUBLIC}; }}
+                chain outward {{ type nat hook postrouting priority 100
+                    oif hub snat to {PUBLIC}; }}
             }}""")
         self.assert_sums([self.spread("-n", 2, subject(), "sum")], 2)
