@@ -120,6 +120,7 @@ void Endpoint::prepare_claim() { parts_->receiver.prepare_claim(); }
 void Endpoint::start(SendRequest& send) {
   parts_->bytes_sent += send.data.bytes;
   send.message.serial = ++parts_->sends_started;
+  parts_->receiver.on_send(send);
   if (lane_of(send.context) == Lane::kCollective) parts_->receiver.on_collective();
   parts_->in_full([&] {
     if (send.destination == parts_->self && parts_->send_to_self(send)) {

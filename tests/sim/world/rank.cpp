@@ -17,8 +17,7 @@ CollectorLimits choose_collector_limits(std::size_t max_payload, Random random) 
   return {.least_senders = random.spread(1, 3),
           .least_waiting_senders = random.spread(1, 4),
           .longest_unasked = random.spread(max_payload, 16 * max_payload),
-          .longest_prefetched = random.spread(max_payload, 64 * max_payload),
-          .window_bytes = random.spread(max_payload, 64 * max_payload)};
+          .longest_prefetched = random.spread(max_payload, 64 * max_payload)};
 }
 
 }  // namespace

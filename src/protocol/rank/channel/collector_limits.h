@@ -20,8 +20,6 @@ struct CollectorLimits {
   // A message up to this size may be sent unasked, and one up to that may be fetched ahead.
   std::size_t longest_unasked = kMiB;
   std::size_t longest_prefetched = 8 * kMiB;
-  // How far a collector that receives by wildcards fetches ahead. More would leave the caches.
-  std::size_t window_bytes = 16 * kMiB;
 };
 
 }  // namespace sluice

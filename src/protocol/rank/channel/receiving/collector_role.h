@@ -24,21 +24,24 @@ class CollectorRole {
     wildcards_.note(pattern.source == kAnySource);
   }
   void on_long_message(RankId sender, std::uint64_t bytes, std::size_t waiting_senders) {
-    const bool is_new = std::erase(recent_senders_, sender) == 0;
-    recent_senders_.push_back(sender);
-    const bool are_many = is_new && recent_senders_.size() >= limits_.least_senders;
-    if (are_many) recent_senders_.erase(recent_senders_.begin());
-    many_senders_.note(are_many);
+    many_senders_.note(is_one_of_many(sender));
+    // A longer message is worth its round trip, and gains more from a connection.
+    weigh(bytes <= limits_.longest_unasked ? 1 : -kWeightOfLongerMessage);
     many_waiting_.note(waiting_senders >= limits_.least_waiting_senders);
     bytes_until_trusted_ -= std::min(bytes_until_trusted_, bytes);
   }
+  // A rank that sends as much as it gets has neighbours, even if it receives by wildcards.
+  void on_long_send() { weigh(-2); }
   // Data that came unasked has found no room. That may waste only a small share of the traffic.
   void on_data_wasted(std::uint64_t bytes) {
     constexpr std::uint64_t kBytesPerWastedByte = 16;
     bytes_until_trusted_ += kBytesPerWastedByte * bytes;
   }
 
-  bool takes_what_comes() const { return is_possible_ && wildcards_ && many_senders_; }
+  bool uses_wildcards() const { return static_cast<bool>(wildcards_); }
+  bool takes_what_comes() const {
+    return is_possible_ && wildcards_ && many_senders_ && balance_ > 0;
+  }
   bool is_collector() const { return takes_what_comes() || (is_possible_ && many_waiting_); }
 
   Invitation invitation(bool is_local) const {
@@ -58,11 +61,24 @@ class CollectorRole {
     int left_ = 0;
   };
 
+  static constexpr int kWeightOfLongerMessage = 16;
+
+  // Its bounds are wider than one exchange of halos can move it.
+  void weigh(int evidence) { balance_ = std::clamp(balance_ + evidence, -64, 128); }
+  bool is_one_of_many(RankId sender) {
+    const bool is_new = std::erase(recent_senders_, sender) == 0;
+    recent_senders_.push_back(sender);
+    if (!is_new || recent_senders_.size() < limits_.least_senders) return false;
+    recent_senders_.erase(recent_senders_.begin());
+    return true;
+  }
+
   const CollectorLimits limits_;
   const bool is_possible_;  // RDMA reads need neither the sender nor a copy
   Lately<64> wildcards_;    // outlasts the receives of a halo
   Lately<1024> many_senders_, many_waiting_;
   std::vector<RankId> recent_senders_;  // all different, the latest last
+  int balance_ = 0;                     // above 0 if the long messages speak for a collector
   std::uint64_t bytes_until_trusted_ = 0;
 };
 

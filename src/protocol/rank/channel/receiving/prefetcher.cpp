@@ -222,12 +222,10 @@ void Prefetcher::on_leaving(UnexpectedMessage& message) {
   forget_if_idle(message.envelope.source);
 }
 
-// Requests go out in batches, since each may cost its path a system call.
+// As far ahead as the pool allows, since a sender may have to wait for a core.
 void Prefetcher::fetch_more() {
-  if (!role_.takes_what_comes()) return fetch_by_rank();
-  const std::uint64_t window = SlotArena::slots_for(limits_.window_bytes);
-  if (pool_.spare() > window - window / 8) return;
-  while (!line_.empty() && pool_.spare() < window && fetch(*line_.front())) {
+  if (!role_.uses_wildcards()) return fetch_by_rank();
+  while (!line_.empty() && fetch(*line_.front())) {
   }
 }
 

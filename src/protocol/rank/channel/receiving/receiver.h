@@ -52,6 +52,9 @@ class Receiver {
   void on_path_closed() { delivery_.send_deferred_releases(); }
   void on_recovered() { episode_.on_recovered(); }
   void on_collective();
+  void on_send(const SendRequest& send) {
+    if (send.data.bytes >= least_long_bytes_ && may_be_result(send.context)) role_.on_long_send();
+  }
   // No more receives will be started.
   void on_finalizing() { is_finalizing_ = true; }
 

@@ -21,10 +21,11 @@ class Collector : public ::testing::Test {
     sent_.resize(senders + 1);
   }
 
-  SendRequest& send(RankId sender, std::size_t bytes, SendMode mode = SendMode::kBlocking) {
+  SendRequest& send(RankId sender, std::size_t bytes, SendMode mode = SendMode::kBlocking,
+                    RankId destination = 0) {
     std::vector<std::byte>& data = sent_[sender].emplace_back(bytes);
     for (std::size_t at = 0; at < bytes; at += 61) data[at] = std::byte(at + sends_.size());
-    sends_.push_back({.data = {data.data(), bytes}, .mode = mode});
+    sends_.push_back({.destination = destination, .data = {data.data(), bytes}, .mode = mode});
     sides_[sender].endpoint.start(sends_.back());
     return sends_.back();
   }
@@ -170,6 +171,20 @@ TEST_F(Collector, CopiesOfLongMessagesLeaveTheSendLimitToBlockingSends) {
   invite_senders();
   for (int i = 0; i < 15; ++i) EXPECT_TRUE(send(1, kLong).done);
   for (int i = 0; i < 130; ++i) ASSERT_TRUE(send(1, 60'000).done) << i;  // 7.6 of 8 MiB
+}
+
+TEST_F(Collector, ARankThatSendsAsMuchInvitesNobody) {
+  start_job(4, 16 * kMiB);
+  for (int halo = 0; halo < 4; ++halo) send(0, kLong, SendMode::kNonblocking, 1);
+  invite_senders();
+  EXPECT_FALSE(send(1, kLong).done);
+}
+
+TEST_F(Collector, SendersOfVeryLongMessagesAreNotInvited) {
+  start_job(4, 16 * kMiB);
+  send_from_all(1, 2 * kMiB);
+  receive_all(1);
+  EXPECT_FALSE(send(1, kLong).done);
 }
 
 TEST_F(Collector, AFewSendersAreNotInvited) {
