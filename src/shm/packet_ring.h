@@ -47,7 +47,7 @@ class PacketRing {
   static constexpr std::uint32_t kCells = 1024;
   // The size of the ring of bytes is a power of two, from the second of these up to the first.
   static constexpr std::uint32_t kDataBytes = 2 * kMiB;
-  static constexpr std::uint32_t kLeastDataBytes = 512 * kKiB;
+  static constexpr std::uint32_t kLeastDataBytes = 256 * kKiB;
   static_assert(kLeastDataBytes >= 2 * kMaxPayload, "an empty ring must take any packet");
 
   // A payload up to this size lies in its cell.
@@ -324,7 +324,7 @@ class PacketRing {
     Scrambled<std::uint64_t, 4> word_;
   };
 
-  static constexpr int kStampBits = 12;
+  static constexpr int kStampBits = 14;
   static constexpr std::uint32_t kStampMask = (1U << kStampBits) - 1;
   // A void cell holds an old header, or zeroes, whose checksum may happen to be the void seal's.
   static constexpr std::uint64_t kVoidBit = std::uint64_t{1} << 31;

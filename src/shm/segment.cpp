@@ -135,7 +135,7 @@ std::optional<PacketRing::Reservation> Segment::reserve(std::int32_t index,
                                                         auto announce) const {
   // What lies in the inbox when the pool overflows will be sent again, and its credit has already
   // been lent to more of the same.
-  constexpr std::uint32_t kNearOverflowBytes = 512 * kKiB;
+  constexpr std::uint32_t kNearOverflowBytes = 256 * kKiB;
   static_assert(kNearOverflowBytes >= 2 * kMaxPayload, "an empty ring must take any packet");
   RankBoard& owner = board(index);
   const std::uint32_t usable_bytes =

@@ -8,7 +8,7 @@ namespace sluice {
 
 // The eager limit: a message up to this size travels with its envelope, and a larger one by
 // rendezvous. No packet carries more.
-inline constexpr std::size_t kMaxPayload = 256 * kKiB;
+inline constexpr std::size_t kMaxPayload = 64 * kKiB;
 
 enum class PacketKind : std::uint8_t {
   // From a channel's sender.

@@ -14,7 +14,7 @@ inline constexpr std::int32_t kMostLanesToAPeer = 16;
 
 struct LaneLimits {
   std::int32_t slots = 0;                 // the lanes that this machine can have at a time
-  std::uint64_t ring_bytes = 1024 * kKiB;  // a power of two, with room for two records or more
+  std::uint64_t ring_bytes = 512 * kKiB;  // a power of two, with room for two records or more
   std::uint64_t longest_payload = kMaxPayload;
   // What may be on its way at a time, and what one system call moves.
   std::uint64_t window_bytes = 256 * kKiB;

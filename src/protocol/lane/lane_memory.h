@@ -59,14 +59,14 @@ inline constexpr std::size_t kApart = 128;
 // This word settles how far a lane has been delivered, even if the agent closes it while its pump
 // is stopped. Both change it only by compare-and-swap.
 struct LaneDelivery {
-  std::uint64_t blocks : 50 = 0;  // the position, in units of 64 bytes
+  std::uint64_t blocks : 52 = 0;  // the position, in units of 64 bytes
   // Not 0 while the next record, of this length, has its room in an inbox and is being committed.
-  std::uint64_t blocks_under_way : 13 = 0;
+  std::uint64_t blocks_under_way : 11 = 0;
   std::uint64_t is_closed : 1 = 0;
 
   std::uint64_t position() const { return blocks * sizeof(LaneRecord); }
 };
-static_assert(kMaxPayload / sizeof(LaneRecord) + 1 < 1 << 13);
+static_assert(kMaxPayload / sizeof(LaneRecord) + 1 < 1 << 11);
 
 struct SharedLane {
   // The agent counts this up from the value in the lane's ticket, and on with the next lane in this

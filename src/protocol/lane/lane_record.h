@@ -18,7 +18,7 @@ struct LaneRecord {
   // lane waits here until `sequence` of those have been delivered.
   static constexpr RankId kBarrier = -2;
 
-  static constexpr int kLengthBits = 19;
+  static constexpr int kLengthBits = 17;
   static_assert(kMaxPayload < 1 << kLengthBits);
 
   // The payload's length, below a stamp by which a ring's reader knows that the record is finished.

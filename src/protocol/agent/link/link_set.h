@@ -22,7 +22,7 @@
 
 namespace sluice {
 
-inline constexpr std::size_t kMaxRecordBytes = 257 * kKiB;
+inline constexpr std::size_t kMaxRecordBytes = 65 * kKiB;
 
 struct LinkConfig {
   NodeId self = 0;

@@ -18,8 +18,8 @@ struct CollectorLimits {
   // than a stencil has neighbours.
   std::size_t least_waiting_senders = 27;
   // A message up to this size may be sent unasked, and one up to that may be fetched ahead.
-  std::size_t longest_unasked = 0;
-  std::size_t longest_prefetched = 0;
+  std::size_t longest_unasked = kMiB;
+  std::size_t longest_prefetched = 8 * kMiB;
 };
 
 }  // namespace sluice
