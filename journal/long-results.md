@@ -10,7 +10,7 @@ because they were pushed on connections, overtook their senders' other packets, 
 
 | | |
 |---|---|
-| A. A higher eager limit | Packets of 256 KiB, and no connections for a rank that receives by wildcards. Commit RIVAL, removed by the next. |
+| A. A higher eager limit | Packets of 256 KiB, and no connections for a rank that receives by wildcards. The commit "Try a higher eager limit for collectors", which the next removes. |
 | B. Fetching ahead | The collector asks for the data of many waiting messages at once, into free slots of its pool. |
 | C. B, and data that comes unasked | The collector invites its senders to send the data in line, before the envelope. **Kept.** |
 
