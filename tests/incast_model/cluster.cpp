@@ -22,11 +22,14 @@ void Cluster::run_for(Duration length) {
 
 ConnectionId Cluster::add_connection(NodeId from, NodeId to) {
   owners_.insert(owners_.end(), {from, to});
+  last_arrival_.resize(owners_.size());
   return owners_.size() - 2;
 }
 
 void Cluster::deliver_at(Instant when, Arrival arrival) {
-  timeline.at(when, [this, arrival = std::move(arrival)]() mutable {
+  Instant& last = last_arrival_[arrival.connection];
+  last = hosts[owners_[arrival.connection]].network_passes_at(std::max(when, last + 1ns));
+  timeline.at(last, [this, arrival = std::move(arrival)]() mutable {
     hosts[owners_[arrival.connection]].on_arrival(std::move(arrival));
   });
 }

@@ -1,4 +1,4 @@
-// The machines, and a network between them that has a delay and no other limit.
+// The machines, and a network between them that has delays and no other limit.
 #pragma once
 
 #include <deque>
@@ -27,12 +27,13 @@ class Cluster {
   sim::Timeline timeline{/*tracing=*/false};
   std::deque<Host> hosts;
   // Of the latest recovery, on the one true clock. The report can only bound these from above.
-  Time rejected_at{};
+  Time rejected_at = kNever;
   Time all_resumed_at{};
   NodeId last_to_resume = 0;
 
  private:
-  std::vector<NodeId> owners_{0, 0};  // by ConnectionId, which is never 0
+  std::vector<NodeId> owners_{0, 0};           // by ConnectionId, which is never 0
+  std::vector<Instant> last_arrival_{{}, {}};  // likewise; a connection keeps its order
   std::int32_t machines_started_ = 0;
 };
 

@@ -1,19 +1,22 @@
 #include "host.h"
 
 #include "cluster.h"
+#include "protocol/agent/recovery/freeze_watch.h"
 
 namespace sluice::model {
 namespace {
 
 constexpr int kArrivalsPerTurn = 128;
 constexpr std::size_t kSendAreaBytes = 4 * kMiB;
+constexpr double kFreezesPerSecond = 0.7;
+constexpr double kSilencesPerSecond = 0.25;
 
 }  // namespace
 
 Host::Host(Cluster& cluster, NodeId self)
     : cluster_(cluster),
       self_(self),
-      random_(self + 1),
+      random_((cluster.settings.seed << 32) + self + 1),
       memory_(
           os::Mapping::private_memory(cluster.settings.job.shape.ranks_on(self) * kSendAreaBytes +
                                       cluster.settings.job.pool_bytes)),
@@ -47,9 +50,19 @@ void Host::on_arrival(Arrival arrival) {
 void Host::wake() {
   if (std::exchange(woken_, true)) return;
   const Instant present = cluster_.timeline.now();
-  const Instant start =
-      busy_until_ >= present ? busy_until_ : present + cluster_.settings.costs.wake_up;
-  cluster_.timeline.at(start, [this] { turn(); });
+  const Duration wake_up =
+      has_random_delays_ ? draw_wake_up(random_) : cluster_.settings.costs.wake_up;
+  const Instant start = busy_until_ >= present ? busy_until_ : present + wake_up;
+  cluster_.timeline.at(freezes_.end_of_any_at(start), [this] { turn(); });
+}
+
+void Host::begin_to_stall() {
+  // Not from random_, so that two versions of the protocol meet the same stalls.
+  sim::Random random(~(cluster_.settings.seed << 32) - self_);
+  const double proneness = cluster_.settings.stalls * Stalls::draw_proneness(random);
+  freezes_ = Stalls(random.fork(), proneness * kFreezesPerSecond);
+  silences_ = Stalls(random.fork(), proneness * kSilencesPerSecond);
+  has_random_delays_ = true;
 }
 
 // The agent reads, decides and writes; then the ranks have the core.
@@ -132,13 +145,20 @@ PoolPressure Host::pool_pressure() const {
 }
 
 void Host::on_overflow(RankId rank, Time rejected_at) {
-  cluster_.rejected_at = rejected_at;
+  cluster_.rejected_at = std::min(cluster_.rejected_at, rejected_at);
   machine_.on_overflow(rank, rejected_at);
 }
 
 void Host::set_stopped(bool stopped) {
-  if (stopped || now() < cluster_.all_resumed_at) return;
-  cluster_.all_resumed_at = now();
+  if (stopped) return;
+  // As in the report, a machine that has just woken from a freeze counts only until it froze.
+  const Stalls::Spell freeze = freezes_.latest_at(cluster_.timeline.now());
+  const bool is_excused = freeze.until - freeze.from > FreezeWatch::kShortestFreeze &&
+                          busy_until_ < freeze.until + FreezeWatch::kWakingTime &&
+                          !find(cluster_.settings.collector());
+  const Time resumed = is_excused ? now() - (busy_until_ - freeze.from) : now();
+  if (resumed < cluster_.all_resumed_at) return;
+  cluster_.all_resumed_at = resumed;
   cluster_.last_to_resume = self_;
 }
 
@@ -155,7 +175,8 @@ void Host::send(Arrival arrival) {
   const Costs& costs = cluster_.settings.costs;
   busy_until_ += costs.of_packet(arrival.bytes.size());
   ++packets_.out;
-  cluster_.deliver_at(busy_until_ + costs.one_way, std::move(arrival));
+  const Duration transit = has_random_delays_ ? draw_transit(random_) : costs.one_way;
+  cluster_.deliver_at(network_passes_at(busy_until_) + transit, std::move(arrival));
 }
 
 ConnectionId Host::dial(NodeId peer) {

@@ -7,6 +7,7 @@
 #include "os/mapping.h"
 #include "process.h"
 #include "protocol/agent/machine.h"
+#include "stalls.h"
 
 namespace sluice::model {
 
@@ -27,6 +28,9 @@ class Host final : private LocalRanks, private Wire {
   void on_arrival(Arrival arrival);
   void on_overflow(RankId rank, Time rejected_at);
   void wake();
+  void begin_to_stall();
+  // When a packet that reaches its network then gets through.
+  Instant network_passes_at(Instant when) { return silences_.end_of_any_at(when); }
 
   Time now() const;
   Machine& machine() { return machine_; }
@@ -69,6 +73,9 @@ class Host final : private LocalRanks, private Wire {
   Cluster& cluster_;
   const NodeId self_;
   sim::Random random_;
+  Stalls freezes_;
+  Stalls silences_;
+  bool has_random_delays_ = false;
   Instant busy_until_{};
   Instant timer_ = sim::kForever;
   bool woken_ = false;

@@ -27,6 +27,9 @@ class Incast {
     fmt::print("{} machines, {} ranks: links up after {:.0f} ms\n", settings_.job.shape.nodes,
                settings_.job.shape.ranks, in_ms(cluster_.timeline.now()));
     prefill();
+    for (Host& host : cluster_.hosts) {
+      if (settings_.stalls > 0) host.begin_to_stall();
+    }
     for (int step = 0; step < settings_.steps; ++step) run_step();
     print_totals();
   }
@@ -102,18 +105,23 @@ class Incast {
                collector_host_.packets().in - before.in,
                collector_host_.packets().out - before.out);
     cluster_.run_for(kRest);
+    cluster_.run_until([&] { return log().figures().unconfirmed == 0; });
     print_recovery();
   }
 
+  const RecoveryLog& log() { return cluster_.hosts[0].machine().recoveries(); }
+
   void print_recovery() {
-    const RecoveryLog& log = cluster_.hosts[0].machine().recoveries();
-    if (std::exchange(recoveries_seen_, log.count()) == log.count()) return;
-    const RecoveryRecord& recovery = log.latest().back();
+    const Time rejected_at = std::exchange(cluster_.rejected_at, kNever);
+    const std::uint64_t count = log().count() - std::exchange(recoveries_seen_, log().count());
+    if (count != 1) return fmt::print("  {} recoveries\n", count);
+    const RecoveryRecord& recovery = log().latest().back();
     fmt::print("  recovery: {:.1f} ms, until machine {} resumed;",
-               in_ms(cluster_.all_resumed_at - cluster_.rejected_at), cluster_.last_to_resume);
-    fmt::print(" reported as {:.1f} (alert {:.1f}, drain {:.1f}, resume {:.1f})\n",
+               in_ms(cluster_.all_resumed_at - rejected_at), cluster_.last_to_resume);
+    fmt::print(" reported as {:.1f} (alert {:.1f}, drain {:.1f}, resume {:.1f}); fenced {} + {}\n",
                in_ms(recovery.total()), in_ms(recovery.alert), in_ms(recovery.drain),
-               in_ms(recovery.resume));
+               in_ms(recovery.resume), recovery.fence().machines.size(),
+               recovery.fence().links.size());
   }
 
   void print_totals() {
@@ -175,6 +183,8 @@ void declare_options(CLI::App& app, Settings& settings) {
   add_time("--packet-us", settings.costs.per_packet, 1us, "To send or receive a packet (75)");
   add_time("--wake-us", settings.costs.wake_up, 1us, "Before an idle agent gets the core (0)");
   app.add_option("--byte-ns", settings.costs.ns_per_byte, "To send or receive a byte (3.5)");
+  app.add_option("--stalls", settings.stalls, "Random delays, and so many times the real stalls");
+  app.add_option("--seed", settings.seed, "For those");
   app.callback([&] {
     if (job.shape.ranks < job.shape.nodes) throw CLI::ValidationError("--ranks", "too few");
   });

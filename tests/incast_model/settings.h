@@ -39,6 +39,9 @@ struct Settings {
   Duration late = 200ms;
   Duration rank_skew{};
   bool collector_at_root = false;
+  // As a multiple of what real machines had. Unless it is 0, delays are random too: see stalls.h.
+  double stalls = 0;
+  std::uint64_t seed = 0;  // which machines stall, and when
 
   RankId collector() const { return collector_at_root ? 0 : job.shape.ranks - 1; }
 };
