@@ -59,9 +59,7 @@ void Host::wake() {
 void Host::begin_to_stall() {
   // Not from random_, so that two versions of the protocol meet the same stalls.
   sim::Random random(~(cluster_.settings.seed << 32) - self_);
-  double proneness = cluster_.settings.stalls * Stalls::draw_proneness(random);
-  if (getenv("X_CALM_INNER") && (Tree(cluster_.settings.job, self_).height() || Tree(cluster_.settings.job, self_, Tree::Which::kSecond).height())) while (proneness > 0.46 * cluster_.settings.stalls) proneness = cluster_.settings.stalls * Stalls::draw_proneness(random);
-  if (getenv("X_SLOW_ZERO") && self_ == 0) proneness = 25;
+  const double proneness = cluster_.settings.stalls * Stalls::draw_proneness(random);
   freezes_ = Stalls(random.fork(), proneness * kFreezesPerSecond);
   silences_ = Stalls(random.fork(), proneness * kSilencesPerSecond);
   has_random_delays_ = true;

@@ -75,12 +75,9 @@ void Recovery::on_record(NodeId from, RecordKind kind, ConstBytes body, Time now
   require_of_peer(job_.recovery != RecoveryScope::kLocal, "recovery in a job that has none");
   now = observe(now);
   switch (kind) {
-    case RecordKind::kStop: {
-      const auto stop = take_value<EpochBody>(body);
-      NodeId& root = roots_.try_emplace(stop.epoch, stop.root).first->second;
-      root = std::min<NodeId>(root, stop.root);
-      return hear_of_stop(stop.epoch, from, now);
-    }
+    case RecordKind::kStop:
+      if (from == fan_ins_[0].tree().parent()) timing_.on_stop_from_parent(now);
+      return hear_of_stop(take_value<EpochBody>(body).epoch, from, now);
     case RecordKind::kDrainAck: {
       const auto acknowledgement = take_value<Drain::AcknowledgementBody>(body);
       drain_.on_acknowledgement(from, acknowledgement, body);
@@ -121,7 +118,18 @@ void Recovery::on_first_answer(Time now) {
 
 void Recovery::on_report(NodeId from, ConstBytes body, Time now) {
   const auto head = take_value<DrainReport::Body>(body);
-  reports_.insert_or_assign(from, DrainReport{head, Evidence::take(body, job_.shape.nodes)});
+  require_of_peer(head.tree < fan_ins_.size(), "report on no tree");
+  DrainReport report{head, Evidence::take(body, job_.shape.nodes)};
+  FanIn& fan_in = fan_ins_[head.tree];
+  if (from == fan_in.tree().root()) {
+    require_of_peer(as_root() != nullptr, "report from a root to no root");
+    other_root_report_ = std::move(report);
+  } else {
+    if (fan_in.on_report(from, std::move(report)) && is_stopped() && head.epoch == epoch_) {
+      blame_child(fan_in, from, now);
+    }
+    if (head.tree == 0) timing_.on_report_from(from, now);
+  }
   hear_of_stop(head.epoch, from, now);
 }
 
@@ -133,12 +141,18 @@ void Recovery::blame_child(const FanIn& fan_in, NodeId child, Time now) {
 
 // Each superior sends every resume, in order. The first copy counts.
 void Recovery::on_resume_record(NodeId from, ConstBytes body, Time now) {
-  const auto [epoch, root] = take_value<EpochBody>(body);
-  if (passed_on_.emplace(epoch, root).second) {
-    const Cross cross = root == cross_.root ? cross_ : Cross(job_.shape.nodes, root, self_);
-    for (const NodeId child : cross.children) writer_.send(child, RecordKind::kResume, EpochBody{epoch, root}, body);
+  const std::uint64_t epoch = take_value<EpochBody>(body).epoch;
+  Fence fence = Fence::take(body, job_.shape.nodes);
+  const std::uint64_t expected = epochs_ended_ + resumes_.size() + 1;
+  require_of_peer((from == fan_ins_[0].superior() || from == fan_ins_[1].superior()) &&
+                      epoch <= expected && fence.size() <= limits_.largest_fence(job_),
+                  "resume out of turn");
+  // The two roots may have decided at once, with different fences. The log needs both.
+  if (self_ == 0 && from == fan_ins_[0].superior()) {
+    other_root_epochs_ended_ = epoch;
+    log_.add_fence(epoch, fence);
   }
-  if (epoch > epochs_ended_) decisions_.try_emplace(epoch, root, Fence::take(body, job_.shape.nodes));
+  if (epoch == expected) resumes_.push_back(std::move(fence));
   hear_of_stop(epoch, from, now);
 }
 
@@ -147,13 +161,13 @@ void Recovery::advance(Time now) {
   while (true) {
     if (must_stop()) stop(now);
     if (!is_stopped()) break;
-    if (!decisions_.contains(epoch_)) gather_and_decide(now);
-    if (!decisions_.contains(epoch_)) break;
+    if (resumes_.empty()) gather_and_decide(now);
+    if (resumes_.empty()) break;
     resume(now);
     now = now_;
   }
   if (is_stopped()) links_.chase_lost_packets(now);
-  timing_.advance(epochs_ended_, now);
+  timing_.advance(job_.shape.nodes == 1 ? epochs_ended_ : other_root_epochs_ended_, now);
 }
 
 void Recovery::stop(Time now) {
@@ -166,21 +180,14 @@ void Recovery::stop(Time now) {
       (has_heard_of_it && has_heard_from_above()) || job_.shape.nodes <= 2 ? now : kNever;
   freeze_watch_.set_stopped(true);
   own_stall_ = freeze_watch_.freeze_just_ended();
-  events_ = {.root_stopped = has_heard_of_it ? kNever : now};
+  events_ = {.root_stopped = as_root() ? now : kNever};
+  if (as_root()) latecomers_ = Latecomers(job_.shape.nodes);
   drain_.begin(epoch_);
-  cross_ = {};
-  if (!has_heard_of_it) {
-    latecomers_ = Latecomers(job_.shape.nodes);
-    roots_[epoch_] = self_;
+  for (FanIn& fan_in : fan_ins_) fan_in.begin(epoch_, now);
+  for (const NodeId follower : followers_) {
+    writer_.send(follower, RecordKind::kStop, EpochBody{epoch_});
   }
-}
-
-void Recovery::follow(NodeId root, Time) {
-  cross_ = Cross(job_.shape.nodes, root, self_);
-  for (const NodeId child : cross_.children) writer_.send(child, RecordKind::kStop, EpochBody{epoch_, root});
-  reported_.reset();
-  has_sent_final_ = false;
-  report_due_ = stopped_at_ + limits_.timeout_at_height(cross_.height);
+  timing_.on_stop_sent(now);
 }
 
 std::vector<LinkName> Recovery::undrained_links() const {
@@ -215,28 +222,23 @@ void Recovery::gather_and_decide(Time now) {
     SLUICE_MARK("recovery: the next stop overtook a resume");
     return;
   }
-  if (const auto root = roots_.find(epoch_); root != roots_.end() && root->second != cross_.root)
-    follow(root->second, now);
-  Evidence evidence = own_evidence(now);
+  const Evidence own = own_evidence(now);
+  if (fan_ins_[0].advance(own, now)) timing_.on_report_sent(now);
+  fan_ins_[1].advance(own, now);
+  // An overflowed machine may owe dozens of acknowledgements, and its alert must not wait for them.
+  if (now == stopped_at_ && !overflows_.empty()) traffic_.write_links(now);
   drain_.send_acknowledgements();
-  if (cross_.root < 0) return;
-  bool is_final = evidence.confirmed.contains(self_) && evidence.undrained_links.empty();
-  for (const NodeId child : cross_.children) {
-    const auto report = reports_.find(child);
-    const bool has_reported = report != reports_.end() && report->second.body.epoch == epoch_;
-    if (has_reported) evidence.merge(report->second.evidence);
-    is_final = is_final && has_reported && report->second.body.is_final;
+
+  const FanIn* root = as_root();
+  if (!root) return;
+  Evidence evidence = root->subtree();
+  if (other_root_report_ && other_root_report_->body.epoch == epoch_) {
+    evidence.merge(other_root_report_->evidence);
   }
-  if (cross_.root != self_) {
-    if (has_sent_final_ || reported_ == evidence || !(is_final || now >= report_due_)) return;
-    RecordBytes tail;
-    evidence.put(tail);
-    for (const NodeId superior : cross_.superiors)
-      writer_.send(superior, RecordKind::kDrainReport, DrainReport::Body{epoch_, 0, is_final}, tail);
-    reported_ = evidence;
-    has_sent_final_ = is_final;
-    report_due_ = now + limits_.update_interval;
-    return;
+  const Tree::Which tree = self_ == 0 ? Tree::Which::kFirst : Tree::Which::kSecond;
+  if (now > stopped_at_ + FreezeWatch::kShortestCut &&
+      is_root_outnumbered(evidence.confirmed, job_, tree)) {
+    outnumbered_at_ = now;
   }
   const bool may_fence = now >= stopped_at_ + limits_.fence_timeout;
   const std::size_t most = may_fence ? limits_.largest_fence(job_) : 0;
@@ -247,19 +249,22 @@ void Recovery::gather_and_decide(Time now) {
     if (!fence->machines.empty()) SLUICE_MARK("recovery: a machine was fenced");
     if (!fence->links.empty()) SLUICE_MARK("recovery: a link was fenced");
     events_.decided = traffic_.read_clock();  // `now` may be from before a freeze
-    decisions_.try_emplace(epoch_, self_, std::move(*fence));
+    (self_ == 0 ? events_.first_root_decided : events_.second_root_decided) = events_.decided;
+    resumes_.push_back(std::move(*fence));
   }
 }
 
 void Recovery::resume(Time now) {
-  NodeId root = 0;
-  std::tie(root, fence_) = std::move(decisions_.extract(epoch_).mapped());
-  roots_.erase(roots_.begin(), roots_.upper_bound(epoch_));
+  fence_ = std::move(resumes_.front());
+  resumes_.pop_front();
   if (self_ == 0) log_.add_fence(epoch_, fence_);
   RecordBytes tail;
   fence_.put(tail);
-  if (root == self_) for (const NodeId child : cross_.children) writer_.send(child, RecordKind::kResume, EpochBody{epoch_, root}, tail);
-  if (!cross_.children.empty()) traffic_.write_links(now);
+  for (const NodeId follower : followers_) {
+    writer_.send(follower, RecordKind::kResume, EpochBody{epoch_}, tail);
+  }
+  // The ranks that are about to wake would compete with the agent for the core.
+  if (!followers_.empty()) traffic_.write_links(now);
 
   observe(traffic_.read_clock());
   const bool was_only_frozen = freeze_watch_.explains_a_late_resume();
@@ -281,6 +286,12 @@ void Recovery::resume(Time now) {
   const link::TotalSilence& silence = links_.total_silence();
   events_.last_machine_silence = {silence.length(), std::max(now - silence.ended(), Duration{})};
   events_.stall.keep_weightier({Stall::Kind::kTimer, self_, own_stall_});
+  blame_own_side_of_a_cut(now);
+  // The other tree may end a long wait just before a child's report would have. But a root that has
+  // heard nobody cannot hold that against a child.
+  if (const FanIn* root = as_root(); root && silence.length() <= FreezeWatch::kShortestCut) {
+    if (const auto child = root->silent_child()) blame_child(*root, *child, now);
+  }
   timing_.add(events_, now);
 }
 
@@ -314,8 +325,8 @@ Time Recovery::deadline() const {
   Time deadline = std::min(freeze_watch_.deadline(), timing_.deadline());
   if (!is_stopped()) return deadline;
   for (const Time moment :
-       {stopped_at_ + limits_.drain_timeout, report_due_,
-        cross_.root == self_ ? stopped_at_ + limits_.fence_timeout : kNever}) {
+       {stopped_at_ + limits_.drain_timeout, fan_ins_[0].deadline(), fan_ins_[1].deadline(),
+        as_root() ? stopped_at_ + limits_.fence_timeout : kNever}) {
     if (moment > now_) deadline = std::min(deadline, moment);
   }
   return deadline;

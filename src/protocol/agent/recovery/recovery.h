@@ -18,9 +18,7 @@
 
 #include <array>
 #include <deque>
-#include <set>
 
-#include "protocol/agent/recovery/cross.h"
 #include "protocol/agent/recovery/drain.h"
 #include "protocol/agent/recovery/fan_in.h"
 #include "protocol/agent/recovery/freeze_watch.h"
@@ -86,7 +84,6 @@ class Recovery {
  private:
   struct EpochBody {
     std::uint64_t epoch = 0;
-    std::int64_t root = 0;
   };
   struct Overflow {
     RankId rank = 0;
@@ -139,16 +136,6 @@ class Recovery {
   Duration own_stall_{};   // the latest that its timer has been since the stop
   RecoveryEvents events_;
   Fence fence_;
-
-  void follow(NodeId root, Time now);
-  Cross cross_;
-  std::set<std::pair<std::uint64_t, NodeId>> passed_on_;  // resumes; a trial, so it only grows
-  std::map<std::uint64_t, NodeId> roots_;  // the lowest that has been heard of
-  std::map<std::uint64_t, std::pair<NodeId, Fence>> decisions_;
-  std::map<NodeId, DrainReport> reports_;
-  std::optional<Evidence> reported_;
-  bool has_sent_final_ = false;
-  Time report_due_ = kNever;
 };
 
 }  // namespace sluice

@@ -146,7 +146,7 @@ RecoveryTiming::Window RecoveryTiming::window_of(const AnswerBody& answer, const
   };
   const Time by_question = after(child.asked_at, answer.since_question, -1);
   const Time by_stop = after(child.stop_sent_at, answer.since_stop, -1);
-  Window window{std::min(now, std::max(by_question, std::min(by_question, by_stop))), now, now - by_question};
+  Window window{std::min(now, std::max(by_question, by_stop)), now, now - by_question};
   if (answer.since_report < Duration{}) return window;
   const Time by_report = after(child.report_arrived_at, answer.since_report, +1);
   window.clock_stood_still = by_report < window.earliest;
