@@ -30,7 +30,8 @@ void Cluster::deliver_at(Instant when, Arrival arrival) {
   Instant& last = last_arrival_[arrival.connection];
   last = hosts[owners_[arrival.connection]].network_passes_at(std::max(when, last + 1ns));
   timeline.at(last, [this, arrival = std::move(arrival)]() mutable {
-    hosts[owners_[arrival.connection]].on_arrival(std::move(arrival));
+    Host& receiver = hosts[owners_[arrival.connection]];
+    receiver.on_arrival(std::move(arrival));
   });
 }
 

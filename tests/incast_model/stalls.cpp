@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
-#include <ranges>
 
 namespace sluice::model {
 namespace {
@@ -42,10 +41,8 @@ Stalls::Spell Stalls::latest_at(Instant when) {
     spells_.push_back({from, from + from_ms(std::min(log_normal(random_, 11, 0.8), 200.0))});
   }
   while (spells_.size() > 1 && spells_[1].from + 1s < when) spells_.pop_front();
-  for (const Spell& spell : spells_ | std::views::reverse) {
-    if (spell.from <= when) return spell;
-  }
-  return {};
+  const auto later = std::ranges::upper_bound(spells_, when, {}, &Spell::from);
+  return later == spells_.begin() ? Spell{} : *std::prev(later);
 }
 
 Instant Stalls::end_of_any_at(Instant when) { return std::max(when, latest_at(when).until); }
