@@ -4,7 +4,6 @@
 // stop reaches it has no other way to know. It costs nothing while the agent is busy anyway.
 #pragma once
 
-#include <algorithm>
 #include <utility>
 
 #include "protocol/agent/link/total_silence.h"
@@ -19,9 +18,6 @@ class FreezeWatch {
   // under 70 ms may go unproved, and then counts in the recovery's time.
   static constexpr Duration kTick = std::chrono::milliseconds(50);
   static constexpr Duration kTickWhileStopped = std::chrono::milliseconds(4);
-  // A stop that has lasted so many ticks is over its budget whatever they prove. They then slow
-  // down in step with it, since the machines that it waits for may be waiting for the same cores.
-  static constexpr int kTicksAtFullPace = 25;
   static constexpr Duration kShortestFreeze = std::chrono::milliseconds(20);
   // A machine that resumes later than this after waking was slow for some other reason too.
   static constexpr Duration kWakingTime = std::chrono::milliseconds(20);
@@ -45,12 +41,8 @@ class FreezeWatch {
     }
     return lateness;
   }
-  void set_stopped(bool stopped) { stopped_at_ = stopped ? last_awake_ : kNever; }
-  Time deadline() const {
-    if (stopped_at_ == kNever) return last_awake_ + kTick;
-    return last_awake_ +
-           std::clamp((last_awake_ - stopped_at_) / kTicksAtFullPace, kTickWhileStopped, kTick);
-  }
+  void set_stopped(bool stopped) { tick_ = stopped ? kTickWhileStopped : kTick; }
+  Time deadline() const { return last_awake_ + tick_; }
 
   // The length of the freeze from which the machine has just woken, or zero.
   Duration freeze_just_ended() const {
@@ -72,7 +64,7 @@ class FreezeWatch {
   }
 
   const link::TotalSilence& silence_;
-  Time stopped_at_ = kNever;
+  Duration tick_ = kTick;
   Time last_awake_;
   Time frozen_from_;
   Time woke_at_{};

@@ -228,28 +228,6 @@ TEST_F(LateResume, AFreezeAtTheEndOfACutDoesNotExcuseTheCut) {
   EXPECT_GE(late.last_machine_silence, 5s);
 }
 
-TEST(FreezeWatch, ItsTimerIsFastWithinTheBudgetOfEachStopAndThenSlowsDown) {
-  const link::TotalSilence silence{};
-  Time now = Time{} + 1h;
-  FreezeWatch watch(silence, now);
-  const auto ticks_in = [&](Duration length) {
-    int ticks = 0;
-    for (const Time end = now + length; now < end; ++ticks) {
-      now = watch.deadline();
-      EXPECT_EQ(watch.observe(now), 0ms);
-    }
-    return ticks;
-  };
-  for (int stop = 0; stop < 2; ++stop) {
-    watch.set_stopped(true);
-    EXPECT_EQ(ticks_in(kRecoveryBudget), 25);
-    EXPECT_LT(ticks_in(2s), 100);
-    EXPECT_EQ(ticks_in(1s), 20);
-    watch.set_stopped(false);
-    EXPECT_EQ(ticks_in(1s), 20);
-  }
-}
-
 // Machine 0 of eight hears of the overflow of machine 7 two seconds late, from the other root.
 class LateAlert : public ::testing::Test {
  protected:
