@@ -82,7 +82,8 @@ We weighed three drains without them, on paper:
 | each receiver lists its counts in its report, and parents cancel them | the reports of a subtree of 273 machines can outgrow a record, and each late packet costs updates up both trees |
 | the link's own acknowledgement counts | it can overtake a relay's word that it has passed a packet on late |
 
-## What was kept
+## A timer that slows down
 
 A stopped agent's timer fires every 4 ms, to prove freezes. When a crowded host stretched a storm's recoveries to seconds, 230 of an agent's 261 turns in each had nothing to read, and those took the cores from the machines that everybody was waiting for.
-After 100 ms the timer now slows down, to a twenty-fifth of the stop's length and at most 50 ms. A stop of 2 s has 105 ticks in place of 500. A recovery within its budget is untouched, and we have not timed the gain for a longer one.
+The commit "Slow a stopped agent's timer down once the recovery is over its budget" stretches it after 100 ms, to a twenty-fifth of the stop's length and at most 50 ms. A stop of 2 s then has 105 ticks in place of 500, and a recovery within its budget is untouched.
+It passed 100,000 seeds and the fence's 30 tests. **It was taken out again,** since it lacks a timing of its gain and somebody else's try.
