@@ -3,7 +3,6 @@
 #include "base/mark.h"
 
 namespace sluice {
-static const bool noack = getenv("X_NOACK"), piggy = getenv("X_PIGGY");
 
 Drain::Neighbour& Drain::neighbour(NodeId node) {
   std::unique_ptr<Neighbour>& entry = neighbours_[node];
@@ -18,7 +17,6 @@ void Drain::on_sent(NodeId next_hop) {
   Neighbour& receiver = neighbour(next_hop);
   ++receiver.sent;
   unacknowledged_.include(receiver);
-  if (piggy && receiver.told != receiver.received) acknowledge(next_hop);
 }
 
 void Drain::on_received(NodeId from) {
@@ -60,14 +58,12 @@ void Drain::on_acknowledgement(NodeId from, const AcknowledgementBody& body, Con
 }
 
 void Drain::send_acknowledgements() {
-  if (noack) return;
   while (!owed_acknowledgement_.empty()) acknowledge(owed_acknowledgement_.front()->node);
 }
 
 void Drain::acknowledge(NodeId node) {
   Neighbour& sender = neighbour(node);
   owed_acknowledgement_.exclude(sender);
-  sender.told = sender.received;
   std::vector<NodeId> next_hops;
   for (const auto& [next_hop, last] : sender.relayed_late) next_hops.push_back(next_hop);
   RecordBytes tail;
@@ -77,7 +73,6 @@ void Drain::acknowledge(NodeId node) {
 
 std::vector<LinkName> Drain::undrained_links() const {
   std::vector<LinkName> undrained;
-  if (noack) return undrained;
   for (const Neighbour* hop = unacknowledged_.front(); hop; hop = hop->is_unacknowledged.next) {
     if (!has_reported_ || hop->acknowledged < hop->reported)
       undrained.push_back({self_, hop->node});

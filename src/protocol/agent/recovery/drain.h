@@ -56,7 +56,7 @@ class Drain {
     NodeId node = 0;
     std::uint64_t sent = 0;
     std::uint64_t acknowledged = 0;
-    std::uint64_t received = 0, told = 0;
+    std::uint64_t received = 0;
     // Only after this machine has reported. It answers for the records up to `reported`; and of
     // those that it has since relayed for this neighbour, this is the last on each next hop.
     std::uint64_t reported = 0;

@@ -41,7 +41,7 @@ class FreezeWatch {
     }
     return lateness;
   }
-  void set_stopped(bool stopped) { static const bool no = getenv("X_NOTICK"); tick_ = stopped && !no ? kTickWhileStopped : kTick; }
+  void set_stopped(bool stopped) { tick_ = stopped ? kTickWhileStopped : kTick; }
   Time deadline() const { return last_awake_ + tick_; }
 
   // The length of the freeze from which the machine has just woken, or zero.

@@ -6,7 +6,6 @@
 
 namespace sluice {
 namespace {
-const bool one = getenv("X_ONE");
 
 std::array<FanIn, 2> make_fan_ins(const JobSettings& job, const RecoveryLimits& limits, NodeId self,
                                   LinkSet& links) {
@@ -186,7 +185,6 @@ void Recovery::stop(Time now) {
   drain_.begin(epoch_);
   for (FanIn& fan_in : fan_ins_) fan_in.begin(epoch_, now);
   for (const NodeId follower : followers_) {
-    if (one && Tree::parent_of(job_, follower, Tree::Which::kFirst) != self_) continue;
     writer_.send(follower, RecordKind::kStop, EpochBody{epoch_});
   }
   timing_.on_stop_sent(now);
@@ -226,7 +224,7 @@ void Recovery::gather_and_decide(Time now) {
   }
   const Evidence own = own_evidence(now);
   if (fan_ins_[0].advance(own, now)) timing_.on_report_sent(now);
-  if (!one) fan_ins_[1].advance(own, now);
+  fan_ins_[1].advance(own, now);
   // An overflowed machine may owe dozens of acknowledgements, and its alert must not wait for them.
   if (now == stopped_at_ && !overflows_.empty()) traffic_.write_links(now);
   drain_.send_acknowledgements();
@@ -327,7 +325,7 @@ Time Recovery::deadline() const {
   Time deadline = std::min(freeze_watch_.deadline(), timing_.deadline());
   if (!is_stopped()) return deadline;
   for (const Time moment :
-       {stopped_at_ + limits_.drain_timeout, fan_ins_[0].deadline(), one ? kNever : fan_ins_[1].deadline(),
+       {stopped_at_ + limits_.drain_timeout, fan_ins_[0].deadline(), fan_ins_[1].deadline(),
         as_root() ? stopped_at_ + limits_.fence_timeout : kNever}) {
     if (moment > now_) deadline = std::min(deadline, moment);
   }

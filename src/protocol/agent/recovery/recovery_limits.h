@@ -11,13 +11,13 @@ namespace sluice {
 
 struct RecoveryLimits {
   // From its stop until a machine reports although some of its links are still undrained.
-  Duration drain_timeout = std::chrono::milliseconds(getenv("X_DRAIN") ? atoi(getenv("X_DRAIN")) : 8);
+  Duration drain_timeout = std::chrono::milliseconds(8);
   // A parent waits this much longer than its children before it reports on an incomplete subtree.
-  Duration timeout_per_level = std::chrono::milliseconds(getenv("X_LEVEL") ? atoi(getenv("X_LEVEL")) : 4);
+  Duration timeout_per_level = std::chrono::milliseconds(4);
   // After that, the least time between two updates.
-  Duration update_interval = std::chrono::milliseconds(getenv("X_UPDATE") ? atoi(getenv("X_UPDATE")) : 2);
+  Duration update_interval = std::chrono::milliseconds(2);
   // From its stop until a root may fence.
-  Duration fence_timeout = std::chrono::milliseconds(getenv("X_FENCE") ? atoi(getenv("X_FENCE")) : 25);
+  Duration fence_timeout = std::chrono::milliseconds(25);
   // Machines and links together, as a share of the job's machines. One is always allowed.
   std::int32_t fenced_percent = 2;
 
