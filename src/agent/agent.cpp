@@ -8,9 +8,11 @@
 #include "agent/core_supply.h"
 #include "agent/crash_watch.h"
 #include "agent/inbox_watch.h"
+#include "agent/readers.h"
 #include "agent/shared_ranks.h"
 #include "agent/socket_exchange.h"
 #include "base/wrapping.h"
+#include "base/x.h"
 #include "os/agent_bell.h"
 #include "os/clock.h"
 #include "os/cpu_quota.h"
@@ -33,6 +35,12 @@ constexpr Duration kAuditInterval = std::chrono::seconds(1);
 constexpr Duration kBorrowsFor = std::chrono::milliseconds(20);
 constexpr Duration kMoveInterval = std::chrono::milliseconds(10);
 
+CreditLimits x_credit(CreditLimits c) {
+  c.lent_total = XENV("X_LENT", 8) * kMiB;
+  c.lent_per_link = XENV("X_LINK", 1) * kMiB;
+  c.largest_loan = XENV("X_LOAN", 256) * kKiB;
+  return c;
+}
 HostLoad load_of(const AgentSetup& setup) {
   const JobShape& shape = setup.job.shape;
   const int ranks_each = shape.ranks_on(shape.band_count > 0 ? setup.self : 0);
@@ -87,6 +95,7 @@ struct Agent::Parts {
   Parts(AgentSetup setup, os::EventLoop& event_loop)
       : loop(event_loop),
         all_have_called_init(!setup.rank_pids.empty()),
+        spare_cores(load_of(setup).spare_cores_of_an_agent()),
         while_starting(std::move(setup.while_starting)),
         after_rank_gone(std::move(setup.after_rank_gone)),
         segment_fd(out_of_a_shells_way(shm::Segment::create(facts_of(setup)))),
@@ -102,14 +111,15 @@ struct Agent::Parts {
                  .self = setup.self,
                  .key = setup.key,
                  .host_names = std::move(setup.host_names),
-                 .credit = CreditLimits::for_pool(setup.job.pool_bytes),
+                 .credit = x_credit(CreditLimits::for_pool(setup.job.pool_bytes)),
                  .counter_origin = kCounterOrigin,
                  .world_ranks = std::move(setup.world_ranks),
                  .start_timeout = setup.start_timeout,
                  .has_path_to_root = setup.has_path_to_root,
                  .is_late = setup.is_late,
                  .whole_list = std::move(setup.whole_list)},
-                network, ranks, os::now()) {
+                network, ranks, os::now()),
+        readers(segment, network, ranks, bell.get(), spare_cores) {
     os::mark_as_ours(segment_fd.get());
     os::mark_as_ours(bell.get());
     segment.agent().heartbeat.store(os::now());
@@ -150,18 +160,34 @@ struct Agent::Parts {
     return true;
   }
 
+  // Its readers wait for it, so it must not share a core with a rank that runs.
+  void move_to_idle_core() {
+    if (segment.facts().cores != shm::CoreSupply::kForRanks || last_turn < next_move_to_idle) return;
+    const std::optional<int> cpu = readers.core_for_agent(last_turn);
+    if (!cpu) return;
+    next_move_to_idle = last_turn + kMoveInterval / 10;
+    const os::CpuSet allowed = os::CpuSet::allowed_to();
+    os::CpuSet one;
+    one.add(*cpu);
+    shm::show_core(segment.machine().agent_runs_on, *cpu + 1);
+    one.confine_calling_thread();
+    allowed.confine_calling_thread();
+  }
+
+  bool has_work() const { return ranks.has_work_for(machine) || readers.has_news(); }
+
   // Spins for one turn, or sleeps. The agent sets `agent_asleep` before its last look for work, so
   // a rank that adds work after that look sees the flag and wakes it.
   void wait_for_events(Time deadline) {
     if (spin && !spin->has_given_up() && !can_spin()) spin->give_up();
     if (spin && spin->goes_on(last_turn)) {
-      if (!ranks.has_work_for(machine) || ++turns_without_polling % 4 == 0) loop.run_once({});
+      if (!has_work() || ++turns_without_polling % 4 == 0) loop.run_once({});
       return;
     }
     // One that has yielded waits its turn, where a sleeper preempts. So it sleeps in a recovery.
     if (segment.facts().waiters_yield && last_turn < last_moved + yielding.limit(last_turn) &&
         !segment.agent().is_stopped()) {
-      if (!ranks.has_work_for(machine)) {
+      if (!has_work()) {
         const Time began = os::now();
         sched_yield();
         yielding.on_yield(began, os::now());
@@ -171,9 +197,9 @@ struct Agent::Parts {
     }
     Flag& asleep = segment.machine().agent_asleep;
     asleep.store(true);
-    loop.run_once(ranks.has_work_for(machine)
+    loop.run_once(has_work()
                       ? Time{}
-                      : std::min({deadline, machine.deadline(), inboxes.deadline()}));
+                      : std::min({deadline, machine.deadline(), inboxes.deadline(), readers.deadline()}));
     asleep.store(false, std::memory_order_relaxed);
   }
 
@@ -192,7 +218,11 @@ struct Agent::Parts {
     inboxes.advance(last_turn);
     watch_for_crashes();
     moved_packets |= ranks.read_outboxes(machine, last_turn);
+    moved_packets |= readers.advance(last_turn);
     machine.advance(last_turn);
+    readers.advance(last_turn);
+    if (XENV("X_MOVE", 1)) move_to_idle_core();
+    if (static bool said; !said && segment.agent().finalized.load() && machine.config().self == 0) said = true, x::print();
     if (while_starting) watch_start();
     moved_packets |= ranks.wake_receivers();
     ranks.note_own_waits(last_turn);
@@ -248,6 +278,7 @@ struct Agent::Parts {
 
   os::EventLoop& loop;
   const bool all_have_called_init;  // under another launcher, that is how they came to us
+  const int spare_cores;
   std::function<void(Machine&, Time)> while_starting;
   const std::function<void()> after_rank_gone;
   os::FileDescriptor segment_fd;
@@ -260,6 +291,7 @@ struct Agent::Parts {
   LaneExchange lanes;
   SocketExchange sockets;
   Machine machine;
+  Readers readers;
   Time last_turn{};
   const std::atomic<Time>* lease_end = nullptr;
   Time next_audit{};
@@ -268,6 +300,7 @@ struct Agent::Parts {
   std::optional<os::CpuSet>
       first_ranks_cpus;  // if it is bound, and there are others to choose from
   Time next_move{};
+  Time next_move_to_idle{};
   os::WaitHistory waits;
   std::optional<os::Spin> spin;  // since it last moved a packet, or stopped
   os::Yielding yielding;

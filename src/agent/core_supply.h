@@ -23,6 +23,11 @@ struct HostLoad {
   }
   bool waiters_yield() const { return ranks > cores && !quota_forbids_polling(); }
 
+  int spare_cores_of_an_agent() const {
+    const int usable = quota ? std::min(cores, static_cast<int>(*quota)) : cores;
+    return std::max(usable - ranks - busy_agents, 0) / std::max(busy_agents, 1);
+  }
+
   shm::CoreSupply supply() const {
     if (quota_forbids_polling()) return shm::CoreSupply::kShort;
     if (ranks + busy_agents <= cores) return shm::CoreSupply::kForAll;

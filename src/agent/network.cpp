@@ -8,11 +8,13 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <deque>
 #include <unordered_map>
 
 #include "agent/link_socket.h"
 #include "agent/ping_socket.h"
 #include "base/check.h"
+#include "base/x.h"
 #include "os/clock.h"
 
 namespace sluice {
@@ -23,16 +25,43 @@ constexpr std::size_t kMaxPieces = 16;
 // Neither a stream nor a flood of connections may keep the agent from its other work.
 constexpr int kReadsPerEvent = 2;
 constexpr int kAcceptsPerEvent = 64;
+// A shorter read costs less than handing it to another thread.
+constexpr std::size_t kLongReadBytes = 16 * kKiB;
 
 bool would_block(int error) { return error == EAGAIN || error == EINTR; }
 bool is_out_of_descriptors(int error) { return error == EMFILE || error == ENFILE; }
 
+// Returns nothing once the connection has ended.
+std::optional<std::size_t> receive(int socket, Bytes first, Bytes second) {
+  iovec pieces[] = {{first.data(), first.size()}, {second.data(), second.size()}};
+  msghdr message{.msg_iov = pieces, .msg_iovlen = std::size(pieces)};
+  const ssize_t result = first.empty() ? recv(socket, second.data(), second.size(), 0)
+                                       : recvmsg(socket, &message, 0);
+  if (result == 0 || (result < 0 && !would_block(errno))) return std::nullopt;
+  return std::max<ssize_t>(result, 0);
+}
+
 }  // namespace
+
+void HeldWrites::send() {
+  for (const auto& socket : sockets) send_held_bytes(socket->get());
+  sockets.clear();
+}
+
+void LentRead::read_and_check() {
+  const auto [first, second] = batch.places();
+  const std::optional<std::size_t> bytes = receive(socket->get(), first, second);
+  has_ended = !bytes;
+  batch.check(bytes.value_or(0));
+}
 
 struct Network::Parts {
   struct Socket {
-    os::FileDescriptor fd;
+    std::shared_ptr<os::FileDescriptor> fd;
     bool is_connecting = false;
+    bool awaits_room = false;
+    bool is_deferred = false;  // its next read is in the queue, or is lent
+    bool had_long_read = false;
   };
   struct FailedDial {
     ConnectionId id;
@@ -47,14 +76,22 @@ struct Network::Parts {
   void add(ConnectionId id, os::FileDescriptor fd, bool is_connecting) {
     loop.add(fd.get(), is_connecting ? EPOLLOUT : EPOLLIN,
              [this, id](std::uint32_t events) { on_ready(id, events); });
-    sockets.emplace(id, Socket{std::move(fd), is_connecting});
+    sockets.emplace(id, Socket{std::make_shared<os::FileDescriptor>(std::move(fd)), is_connecting});
+  }
+
+  void watch(const Socket& socket) {
+    loop.change(socket.fd->get(), (socket.is_deferred ? 0U : EPOLLIN) | (socket.awaits_room ? EPOLLOUT : 0U));
+  }
+  void set_deferred(Socket& socket, bool is_deferred) {
+    socket.is_deferred = is_deferred;
+    watch(socket);
   }
 
   void remove(ConnectionId id) {
     const Socket* socket = find(id);
     if (!socket) return;
-    loop.remove(socket->fd.get());
-    discard_input(socket->fd.get());
+    loop.remove(socket->fd->get());
+    discard_input(socket->fd->get());
     sockets.erase(id);
   }
 
@@ -84,6 +121,11 @@ struct Network::Parts {
   std::unordered_map<ConnectionId, Socket> sockets;
   ConnectionId last_id = 0;
   std::unique_ptr<std::byte[]> read_buffer{new std::byte[kReadBufferBytes]};
+  bool defers_long_reads = false;
+  std::deque<ConnectionId> deferred;
+  Duration time_in_long_reads{};
+  bool holds_writes = false;
+  HeldWrites held_writes;
 
   // A dial that fails at once is reported from the event loop: dial() must not call back.
   std::vector<FailedDial> failed_dials;
@@ -96,15 +138,22 @@ void Network::Parts::on_ready(ConnectionId id, std::uint32_t events) {
   if (events != EPOLLIN) {
     Socket& socket = *find(id);
     if (std::exchange(socket.is_connecting, false)) {
-      if (events & (EPOLLERR | EPOLLHUP)) return on_dial_failed(id, pending_error(socket.fd.get()));
-      loop.change(socket.fd.get(), EPOLLIN);
+      if (events & (EPOLLERR | EPOLLHUP)) return on_dial_failed(id, pending_error(socket.fd->get()));
+      loop.change(socket.fd->get(), EPOLLIN);
       return links->on_connected(id, os::now());
     }
     if (events & EPOLLOUT) {
-      loop.change(socket.fd.get(), EPOLLIN);
+      socket.awaits_room = false;
+      watch(socket);
       links->on_writable(id, os::now());
     }
     if (events == EPOLLOUT) return;
+  }
+  Socket* const socket = find(id);
+  if (!socket || socket->is_deferred) return;
+  if (defers_long_reads && socket->had_long_read) {
+    deferred.push_back(id);
+    return set_deferred(*socket, true);
   }
   // A broken connection is read to its end too: the peer's last words may report a failure.
   for (int reads = 0; reads < kReadsPerEvent && read_once(id); ++reads) {
@@ -113,23 +162,23 @@ void Network::Parts::on_ready(ConnectionId id, std::uint32_t events) {
 
 // Returns whether there may be more to read.
 bool Network::Parts::read_once(ConnectionId id) {
-  const Socket* socket = find(id);
+  Socket* socket = find(id);
   if (!socket) return false;
   const Bytes place = links->place_for_next_bytes(id);
   const std::size_t room = links->most_bytes_to_read(id).value_or(kReadBufferBytes);
-  iovec pieces[] = {{place.data(), place.size()}, {read_buffer.get(), room}};
-  msghdr message{.msg_iov = pieces, .msg_iovlen = std::size(pieces)};
-  const ssize_t result = place.empty() ? recv(socket->fd.get(), read_buffer.get(), room, 0)
-                                       : recvmsg(socket->fd.get(), &message, 0);
-  if (result <= 0) {
-    if (result == 0 || !would_block(errno)) on_broken(id);
-    return false;
-  }
-  const std::size_t in_place = std::min<std::size_t>(result, place.size());
-  const std::size_t in_buffer = result - in_place;
+  const Time began = os::now();
+  x::T xt{x::kInline};
+  const auto bytes = receive(socket->fd->get(), place, {read_buffer.get(), room});
+  if (!bytes) on_broken(id);
+  if (bytes.value_or(0) == 0) return false;
+  x::bytes += *bytes;
+  const bool is_long = socket->had_long_read = *bytes >= kLongReadBytes;
+  const std::size_t in_place = std::min(*bytes, place.size());
+  const std::size_t in_buffer = *bytes - in_place;
   const Time now = os::now();
   if (in_place > 0) links->on_bytes(id, place.first(in_place), now);
   if (in_buffer > 0) links->on_bytes(id, {read_buffer.get(), in_buffer}, now);
+  if (is_long) time_in_long_reads += os::now() - began;
   return in_buffer == kReadBufferBytes;
 }
 
@@ -200,15 +249,53 @@ void Network::serve(LinkSet& links) {
                        [&links](ConstBytes datagram) { links.on_datagram(datagram, os::now()); });
 }
 
+Duration Network::take_time_in_long_reads() { return std::exchange(parts_->time_in_long_reads, {}); }
+void Network::defer_long_reads(bool defers) { parts_->defers_long_reads = defers; }
+void Network::hold_writes(bool holds) { parts_->holds_writes = holds; }
+HeldWrites& Network::held_writes() { return parts_->held_writes; }
+bool Network::has_deferred_read() const { return !parts_->deferred.empty(); }
+
+std::optional<LentRead> Network::lend_deferred_read() {
+  const ConnectionId id = parts_->deferred.front();
+  parts_->deferred.pop_front();
+  Parts::Socket* const socket = parts_->find(id);
+  if (!socket) return std::nullopt;
+  if (std::optional<link::FrameBatch> batch = parts_->links->lend_batch(id))
+    return LentRead{id, socket->fd, std::move(*batch)};
+  parts_->set_deferred(*socket, false);
+  parts_->read_once(id);
+  return std::nullopt;
+}
+
+void Network::take_back(LentRead& read) {
+  const ConnectionId id = read.connection;
+  x::T xt{x::kTake};
+  x::bytes += read.batch.bytes();
+  parts_->links->on_batch(id, read.batch, os::now());
+  Parts::Socket* const socket = parts_->find(id);
+  if (!socket) return;
+  if (read.has_ended) return parts_->on_broken(id);
+  if (read.batch.is_full()) return parts_->deferred.push_back(id);
+  socket->had_long_read = read.batch.bytes() >= kLongReadBytes || XENV("X_STICKY", 1);
+  parts_->set_deferred(*socket, false);
+}
+
+void Network::end_deferrals() {
+  for (const ConnectionId id : std::exchange(parts_->deferred, {})) {
+    if (Parts::Socket* socket = parts_->find(id)) parts_->set_deferred(*socket, false);
+    parts_->read_once(id);
+  }
+}
+
 Duration Network::round_trip_of(ConnectionId connection) const {
-  return shortest_round_trip(parts_->sockets.at(connection).fd.get());
+  return shortest_round_trip(parts_->sockets.at(connection).fd->get());
 }
 
 os::FileDescriptor Network::give_away(ConnectionId connection) {
   auto entry = parts_->sockets.extract(connection);
   SLUICE_CHECK(entry);
-  parts_->loop.remove(entry.mapped().fd.get());
-  return std::move(entry.mapped().fd);
+  parts_->loop.remove(entry.mapped().fd->get());
+  return std::move(*entry.mapped().fd);
 }
 
 void Network::learn_address(NodeId peer, std::string_view address) {
@@ -227,9 +314,10 @@ ConnectionId Network::dial(NodeId peer) {
 }
 
 std::size_t Network::write(ConnectionId connection, std::span<const ConstBytes> pieces) {
-  const Parts::Socket* socket = parts_->find(connection);
+  Parts::Socket* socket = parts_->find(connection);
   SLUICE_CHECK(socket && pieces.size() <= kMaxPieces);
-  const int fd = socket->fd.get();
+  const int fd = socket->fd->get();
+  x::T xt{x::kSend};
   std::array<iovec, kMaxPieces> vectors;
   std::size_t offered = 0;
   for (std::size_t i = 0; i < pieces.size(); ++i) {
@@ -237,11 +325,18 @@ std::size_t Network::write(ConnectionId connection, std::span<const ConstBytes> 
     offered += pieces[i].size();
   }
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = pieces.size()};
-  const ssize_t result = pieces.size() == 1 ? send(fd, pieces[0].data(), offered, MSG_NOSIGNAL)
-                                            : sendmsg(fd, &message, MSG_NOSIGNAL);
+  const bool is_held = parts_->holds_writes && socket->had_long_read;
+  auto& held = parts_->held_writes.sockets;
+  if (is_held && std::ranges::find(held, socket->fd) == held.end()) held.push_back(socket->fd);
+  const int flags = MSG_NOSIGNAL | (is_held ? MSG_MORE : 0);
+  const ssize_t result = pieces.size() == 1 ? send(fd, pieces[0].data(), offered, flags)
+                                            : sendmsg(fd, &message, flags);
   // An error is left for the reading side to find, after whatever the peer sent before it.
   const std::size_t taken = std::max<ssize_t>(result, 0);
-  if (taken < offered) parts_->loop.change(fd, EPOLLIN | EPOLLOUT);
+  if (taken < offered) {
+    socket->awaits_room = true;
+    parts_->watch(*socket);
+  }
   return taken;
 }
 
@@ -250,7 +345,7 @@ void Network::send_datagram(NodeId peer, ConstBytes datagram) {
 }
 
 void Network::close(ConnectionId connection) {
-  if (const Parts::Socket* socket = parts_->find(connection)) discard_backlog(socket->fd.get());
+  if (const Parts::Socket* socket = parts_->find(connection)) discard_backlog(socket->fd->get());
   parts_->remove(connection);
 }
 
@@ -258,18 +353,18 @@ std::size_t Network::packet_bytes(ConnectionId connection) const {
   const Parts::Socket* socket = parts_->find(connection);
   int bytes = 0;
   socklen_t length = sizeof bytes;
-  if (socket) getsockopt(socket->fd.get(), IPPROTO_TCP, TCP_MAXSEG, &bytes, &length);
+  if (socket) getsockopt(socket->fd->get(), IPPROTO_TCP, TCP_MAXSEG, &bytes, &length);
   return bytes > 0 ? bytes : Wire::packet_bytes(connection);
 }
 
 bool Network::has_packets_in_flight(ConnectionId connection) const {
   const Parts::Socket* socket = parts_->find(connection);
-  return socket && has_segments_in_flight(socket->fd.get());
+  return socket && has_segments_in_flight(socket->fd->get());
 }
 
 std::optional<Duration> Network::age_of_last_packet(ConnectionId connection) const {
   const Parts::Socket* socket = parts_->find(connection);
-  return socket ? age_of_last_segment(socket->fd.get()) : std::nullopt;
+  return socket ? age_of_last_segment(socket->fd->get()) : std::nullopt;
 }
 
 std::size_t Network::descriptor_limit() const { return sysconf(_SC_OPEN_MAX); }

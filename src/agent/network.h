@@ -20,6 +20,24 @@ namespace sluice {
 // Turns an address in the list of machines into the one that this machine must dial.
 using AddressView = std::function<os::SocketAddress(os::SocketAddress)>;
 
+// Writes that the kernel has taken but not yet sent, which is most of their cost. Any thread may
+// have it send them, as any packet that arrives on that connection does.
+struct HeldWrites {
+  void send();
+
+  std::vector<std::shared_ptr<const os::FileDescriptor>> sockets;
+};
+
+// One read of a link's socket, which any thread may make. See link::FrameBatch.
+struct LentRead {
+  void read_and_check();
+
+  ConnectionId connection = 0;
+  std::shared_ptr<const os::FileDescriptor> socket;  // the link may drop it meanwhile
+  link::FrameBatch batch;
+  bool has_ended = false;
+};
+
 class Network : public Wire {
  public:
   // `listener` is listening already; a job of one machine has none. `addresses` is by machine.
@@ -29,6 +47,18 @@ class Network : public Wire {
 
   // Starts passing the sockets' events on.
   void serve(LinkSet& links);
+
+  // For Readers. While long reads are deferred, a connection whose last read was long joins a queue
+  // when it has bytes again. The owner must then lend those reads, or end their deferral.
+  Duration take_time_in_long_reads();
+  void defer_long_reads(bool defers);
+  bool has_deferred_read() const;
+  std::optional<LentRead> lend_deferred_read();  // empty if it has been dealt with here
+  void take_back(LentRead& read);
+  void end_deferrals();
+  // While this is on, the owner must see to it that the held writes are sent soon.
+  void hold_writes(bool holds);
+  HeldWrites& held_writes();
 
   // The shortest that the kernel has seen on it.
   Duration round_trip_of(ConnectionId connection) const;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
 #include <fstream>
 
 #include "os/clock.h"
@@ -37,10 +36,13 @@ bool SharedRanks::deliver(const PacketHeader& header, ConstBytes payload) {
   const std::int32_t index = header.destination - segment_.first_rank();
   const auto room = segment_.reserve_in_inbox(index, segment_.agent_index(), payload.size());
   if (!room) return false;
-  if (!payload.empty()) std::memcpy(room->payload.data(), payload.data(), payload.size());
-  const auto [urgency, packets] = shm::PacketRing::commit(*room, header);
   if (const auto counts = segment_.delivered_by_agent(); !counts.empty()) ++counts[header.source];
-
+  const InboxCopy copy{index, *room, header, payload};
+  if (copies_) {
+    copies_->push_back(copy);
+    return true;
+  }
+  const auto [urgency, packets] = copy.finish();
   shm::PacketRing::Wakeup& owed = owed_wakeups_[index];
   if (owed.packets == 0) receivers_.push_back(index);
   owed.packets += packets;

@@ -15,6 +15,7 @@
 #include <optional>
 #include <vector>
 
+#include "agent/inbox_copy.h"
 #include "os/clock.h"
 #include "os/run_queue.h"
 #include "protocol/agent/machine.h"
@@ -45,6 +46,10 @@ class SharedRanks final : public LocalRanks {
   JobTotals totals() const override;
   CallBalance call_balance() const override;
   RankStatus status_of(RankId rank, Time now) const override;
+
+  // Until it is given nullptr, deliver() only reserves room, and adds the rest of its work to this
+  // list. The caller keeps the payloads valid, and sees to the wake-ups.
+  void leave_copies_to(std::vector<InboxCopy>* copies) { copies_ = copies; }
 
   std::optional<RankId> find_unjoined() const;
   // Call it in each turn, after advancing the Machine.
@@ -94,6 +99,7 @@ class SharedRanks final : public LocalRanks {
   std::vector<RankId> closed_ranks_;
   std::vector<shm::PacketRing::Wakeup> owed_wakeups_;
   std::vector<std::int32_t> receivers_;
+  std::vector<InboxCopy>* copies_ = nullptr;
 };
 
 }  // namespace sluice

@@ -12,6 +12,7 @@ namespace sluice::launch {
 std::string version();
 
 // In the order of each enumeration.
+inline constexpr std::array<std::string_view, 3> kReaderUseNames{"auto", "always", "off"};
 inline constexpr std::array<std::string_view, 3> kRoutingNames{"auto", "direct", "relayed"};
 inline constexpr std::array<std::string_view, 3> kRecoveryNames{"global", "strict", "local"};
 inline constexpr std::array<std::string_view, 2> kLibraryNames{"sluice", "system"};

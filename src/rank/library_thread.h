@@ -3,10 +3,10 @@
 #pragma once
 
 #include <atomic>
-#include <csignal>
 #include <memory>
 #include <system_error>
 
+#include "os/blocked_signals.h"
 #include "os/cpu_set.h"
 #include "os/resource_limits.h"
 #include "os/scheduling.h"
@@ -16,23 +16,6 @@
 #include "shm/segment.h"
 
 namespace sluice {
-
-// While this lasts, a thread that the caller starts will have all signals but those `allowed`
-// blocked.
-class BlockedSignals {
- public:
-  explicit BlockedSignals(std::initializer_list<int> allowed) {
-    sigset_t all;
-    sigfillset(&all);
-    for (const int signal : allowed) sigdelset(&all, signal);
-    pthread_sigmask(SIG_SETMASK, &all, &before_);
-  }
-  BlockedSignals(const BlockedSignals&) = delete;
-  ~BlockedSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_{};
-};
 
 // Where the threads that move a rank's data may run. With a rank on every core they stay on their
 // own rank's, which an empty set means. On another core they would hold up that core's rank, while
@@ -58,7 +41,7 @@ auto as_library_thread(const char* name, const os::CpuSet& cpus, Body body) {
 template <class Body>
 os::Thread start_library_thread(const char* name, std::initializer_list<int> allowed,
                                 const os::CpuSet& cpus, Body body) {
-  const BlockedSignals blocked(allowed);
+  const os::BlockedSignals blocked(allowed);
   try {
     // The C library may take those variables from the program's malloc(), which need have no lock.
     // So the program stands still meanwhile.

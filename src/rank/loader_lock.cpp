@@ -11,7 +11,7 @@ void run_without_hanging_on_the_loader(void (*work)()) try {
   constexpr Duration kPatience = std::chrono::seconds(1);
   const auto task = std::make_shared<std::packaged_task<void()>>(work);
   const std::future<void> done = task->get_future();
-  const BlockedSignals blocked({});
+  const os::BlockedSignals blocked({});
   os::Thread thread(as_library_thread("sluice-loader", {}, [task] { (*task)(); }),
                     os::Thread::kShortStack);
   if (done.wait_for(kPatience) == std::future_status::timeout) thread.detach();

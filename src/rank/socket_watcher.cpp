@@ -16,7 +16,7 @@ SocketWatcher::SocketWatcher(const Attachment& attachment, const os::KeptDescrip
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, sockets_.get(), &never), "epoll_ctl");
   epoll_event expiry{.events = EPOLLIN | EPOLLET, .data = {.fd = timer_.number()}};
   os::checked(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, timer_.get(), &expiry), "epoll_ctl");
-  const BlockedSignals blocked({});
+  const os::BlockedSignals blocked({});
   thread_.emplace(as_library_thread("sluice-sockets", cpus_for_moving_data(attachment.facts()),
                                     [this] {
                                       run();

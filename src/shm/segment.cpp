@@ -121,9 +121,22 @@ void Segment::make_agents_words_read_only() const {
   memory_.make_read_only(Offsets(facts()).machine);
 }
 
+std::optional<int> Segment::idle_cpu_of(std::int32_t index) const {
+  const std::int32_t core = board(index).waits_on.load(std::memory_order_relaxed);
+  const bool is_idle = core > 0 && core <= os::CpuSet::kCapacity && !inbox(index).has_packet() &&
+                       !board(index).needs_attention.load();
+  return is_idle ? std::optional(core - 1) : std::nullopt;
+}
+
+bool Segment::has_copies_from_agent(const PacketRing& ring) const {
+  const auto place = static_cast<std::int32_t>(
+      (reinterpret_cast<const std::byte*>(&ring) - rings_) / PacketRing::footprint(ring_bytes_));
+  return place < rank_count_ && (agent().copies_into.load() & SharedSet::bit(place)) != 0;
+}
+
 bool Segment::is_damaged(const PacketRing& ring) const {
   return ring.is_damaged([&] {
-    return std::ranges::any_of(std::span(boards_, rank_count_), [&](const RankBoard& writer) {
+    return has_copies_from_agent(ring) || std::ranges::any_of(std::span(boards_, rank_count_), [&](const RankBoard& writer) {
       return writer.writes_to.load() == number_of(ring);
     });
   });

@@ -128,6 +128,9 @@ struct AgentBoard {
   // Stored in every turn of the agent, for the ranks' watchdogs. Relaxed: it orders nothing.
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
   std::atomic<Time> lease_end;  // likewise: when the ranks must be dead; zero without a lease
+  SharedSet copies_into;  // the ranks in whose inboxes the agent's readers have cells to commit
+  // By processor, a hint that one of those readers is awake. A rank that waits there should sleep.
+  alignas(2 * kCacheLine) std::array<std::atomic<bool>, os::CpuSet::kCapacity> has_reader;
   alignas(2 * kCacheLine) std::array<Published<InboxSpot>, kMostLanes> voided;
 
   bool is_stopped() const { return recovery_phase.load() % 2 == 1; }
@@ -342,6 +345,7 @@ class Segment {
     const std::size_t offset = reinterpret_cast<const std::byte*>(&ring) - rings_;
     return static_cast<std::uint32_t>(offset / kCacheLine) + 1;
   }
+  bool has_copies_from_agent(const PacketRing& ring) const;
   // Whether a stray store has blocked this ring. The caller must not be writing to it.
   bool is_damaged(const PacketRing& ring) const;
 
@@ -364,9 +368,13 @@ class Segment {
   // `core` is as in `agent_runs_on`. An agent that the network has woken still seems asleep until
   // it has its core, and in a stop the whole job waits for that.
   bool agent_may_wait_for(std::int32_t core) const {
-    return machine().agent_runs_on.load(std::memory_order_relaxed) == core &&
-           (!machine().agent_asleep.load() || agent().is_stopped());
+    return agent().has_reader[unsigned(core - 1) % os::CpuSet::kCapacity].load(std::memory_order_relaxed) ||
+           (facts().cores == CoreSupply::kForRanks &&
+            machine().agent_runs_on.load(std::memory_order_relaxed) == core &&
+            (!machine().agent_asleep.load() || agent().is_stopped()));
   }
+  // The processor on which that rank waits with nothing to read. It is a hint.
+  std::optional<int> idle_cpu_of(std::int32_t index) const;
 
   // Fails every rank's calls. The first cause stands. One thread of each process may call it.
   void declare_failure(std::int32_t writer, std::string_view cause) const;

@@ -40,6 +40,7 @@ set_tests_properties(
   fault.lanes.OnTheNetwork.a_stranger_sends_garbage_replays_and_forgeries
   fault.lanes.OnTheNetwork.loss_duplication_reordering_corruption_and_resets
   PROPERTIES PROCESSORS ${whole_machine} LABELS whole_machine COST 0)
+sluice_job_tests(readers OnlyDelay 3)
 sluice_job_tests(large_messages OnlyDelay 2)
 sluice_job_tests(large_messages Pushed 2)
 sluice_job_tests(large_messages BehindAFirewall 2)

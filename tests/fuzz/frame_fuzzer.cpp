@@ -151,12 +151,29 @@ class FrameScript {
     const std::size_t split = std::min(size(), bytes.size());
     peer_.say(bytes.first(split));
     bytes = bytes.subspan(split);
+    if (byte() % 2 == 0) say_in_a_batch(bytes);
     // As the real wire does, read the rest of a frame straight into its place.
     Bytes place = peer_.links.place_for_next_bytes(peer_.connection);
     place = place.first(std::min(place.size(), bytes.size()));
     std::copy_n(bytes.begin(), place.size(), place.begin());
     peer_.say(place);
     peer_.say(bytes.subspan(place.size()));
+  }
+
+  // Leaves in `bytes` what the batch has no room for.
+  void say_in_a_batch(ConstBytes& bytes) {
+    const ConnectionId connection = peer_.connection;
+    std::optional<link::FrameBatch> batch = peer_.links.lend_batch(connection);
+    if (!batch) return;
+    const std::size_t offered = bytes.size();
+    for (const Bytes place : batch->places()) {
+      const std::size_t count = std::min(place.size(), bytes.size());
+      std::copy_n(bytes.begin(), count, place.begin());
+      bytes = bytes.subspan(count);
+    }
+    batch->check(offered - bytes.size());
+    if (byte() % 8 == 7) peer_.connect(receipt());
+    peer_.links.on_batch(connection, *batch, peer_.now);
   }
 
   FuzzedDataProvider& input_;

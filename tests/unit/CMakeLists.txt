@@ -10,7 +10,7 @@ endif()
 
 if(SLUICE_SANITIZE MATCHES thread)
   # The others have one thread, and would take minutes.
-  add_test(NAME unit COMMAND unit_tests --gtest_brief=1 --gtest_filter=Ring.*:Doorbell.*:CallLock.*:SharedSegment.*)
+  add_test(NAME unit COMMAND unit_tests --gtest_brief=1 --gtest_filter=Ring.*:Doorbell.*:CallLock.*:SharedSegment.*:SharedReading.*)
 elseif(SLUICE_SANITIZE)
   # UBSan's check of dynamic types opens a pipe, and so cries wolf when no descriptor is free.
   set(famine LinkNetwork.StrangersGiveUpTheirDescriptorsToPeers:LinkNetwork.DoesNotSpinWhenOutOfDescriptors)

@@ -26,6 +26,17 @@ enum class Routing : std::uint8_t {
   kRelayed,
 };
 
+// Whether an agent's long reads go to threads on idle cores; see agent/readers.h.
+enum class ReaderUse : std::uint8_t {
+  kAutomatic,  // while they keep the agent busy, and no other program wants those cores
+  // It gains nothing, and is off because a light read then waits for a thread to wake. Turn it on
+  // to test the readers. See journal/reader-threads.md.
+  kAlways,
+  // It spares the agent's threads, and is off because a collector then takes in less than half as
+  // much. Turn it on to measure that. See journal/reader-threads.md.
+  kOff,
+};
+
 enum class RecoveryScope : std::uint8_t {
   kGlobal,  // an overflow stops and drains the whole job, but for a few machines that stay silent
   // The same, with no exceptions: the gain is a drain of every machine, and not speed. It is off
@@ -71,6 +82,7 @@ struct JobSettings {
   // `reorder` and yet go by their old ranks, and would silently compute something else. Turn it on
   // for a stencil that takes its place from the grid. See journal/reordered-grids.md.
   bool reorders_grids = false;
+  ReaderUse readers = ReaderUse::kAutomatic;
   BulkTransport bulk{};
 
   bool operator==(const JobSettings&) const = default;

@@ -35,7 +35,7 @@ int open_into(Owner& owner, auto open) {
 RdmEndpoint::RdmEndpoint(fi_info& info, std::size_t places)
     : rules_(*info.domain_attr), regions_(places) {
   // A provider that starts a thread after all must not be handed the program's signals on it.
-  const BlockedSignals blocked({});
+  const os::BlockedSignals blocked({});
   try {
     open(info);
   } catch (const Refusal& refusal) {

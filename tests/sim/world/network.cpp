@@ -75,6 +75,7 @@ Network::Network(World& world)
       random_(world.random.fork()),
       datagrams_(world),
       sockets_(1),
+      lending_(mix(world.seed) - 2),
       cuts_(scenario_.job.shape.nodes * scenario_.job.shape.nodes) {
   sockets_[0].open = false;
   const FirstContacts contacts(scenario_.job);
@@ -112,6 +113,11 @@ void Network::raise(ConnectionId id, bool Socket::*event) {
     return;
   }
   if (socket.owner) return world_.ranks[*socket.owner].connections().on_socket_event();
+  list_as_ready(id);
+}
+
+void Network::list_as_ready(ConnectionId id) {
+  Socket& socket = sockets_[id];
   if (!std::exchange(socket.listed, true)) interfaces_[socket.node]->ready.push_back(id);
   world_.hosts[socket.node].wake();
 }
@@ -375,9 +381,10 @@ void Network::dispatch(ConnectionId id, LinkSet& links, Time now) {
     accepts_among_strangers_ = false;
   }
   if (has(socket.connected)) links.on_connected(id, now);
+  take_back_read(id, links, now);
   read(id, links, now);
   if (has(socket.writable)) links.on_writable(id, now);
-  if (socket.readable.empty() && has(socket.ended)) {
+  if (socket.readable.empty() && !batches_.contains(id) && has(socket.ended)) {
     SIM_TRACE(timeline_, "machine {} sees the end of connection {}", socket.node, id);
     socket.open = false;
     const bool was_refused = socket.dialled && socket.peer == 0;
@@ -387,7 +394,8 @@ void Network::dispatch(ConnectionId id, LinkSet& links, Time now) {
 
 void Network::read(ConnectionId id, LinkSet& links, Time now) {
   Socket& socket = sockets_[id];
-  if (!socket.open || socket.owner || socket.readable.empty()) return;
+  if (!socket.open || socket.owner || socket.readable.empty() || batches_.contains(id)) return;
+  if (lending_.percent(lent_read_percent_) && lend_read(id, links)) return;
   ByteString bytes = std::exchange(socket.readable, {});
   auto length = static_cast<std::ptrdiff_t>(
       std::min(bytes.size(), links.most_bytes_to_read(id).value_or(bytes.size())));
@@ -401,6 +409,25 @@ void Network::read(ConnectionId id, LinkSet& links, Time now) {
   }
   make_room(socket, bytes.size());
   links.on_bytes(id, bytes, now);
+}
+
+bool Network::lend_read(ConnectionId id, LinkSet& links) {
+  std::optional<link::FrameBatch> batch = links.lend_batch(id);
+  if (!batch) return false;
+  SLUICE_MARK("sim: a read was lent to another thread");
+  const std::array places = batch->places();
+  batch->check(read_as_rank(id, places).value());
+  const Instant done = timeline_.now() + lending_.spread(1us, 300us);
+  batches_.try_emplace(id, std::move(*batch), done);
+  timeline_.at(done, [this, id] { list_as_ready(id); });
+  return true;
+}
+
+// The links may have closed the connection meanwhile.
+void Network::take_back_read(ConnectionId id, LinkSet& links, Time now) {
+  const auto lent = batches_.find(id);
+  if (lent == batches_.end() || timeline_.now() < lent->second.second) return;
+  links.on_batch(id, batches_.extract(lent).mapped().first, now);
 }
 
 void Network::give_away(ConnectionId id, RankId rank) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -27,6 +28,9 @@ class Network {
   void poll(NodeId node, LinkSet& links, Time now);
   // The agent's process has ended, and its kernel closes its sockets.
   void close_all(NodeId node);
+
+  // The links are about to be destroyed.
+  void drop_batches() { batches_.clear(); }
 
   // For connections between ranks. From then on a socket's events go to the rank.
   void give_away(ConnectionId id, RankId rank);
@@ -111,9 +115,12 @@ class Network {
   void arrive(ConnectionId id);
   void arrive_across(ConnectionId id, std::size_t bytes);
   void raise(ConnectionId id, bool Socket::*event);
+  void list_as_ready(ConnectionId id);
   void make_room(Socket& socket, std::size_t bytes);
   void dispatch(ConnectionId id, LinkSet& links, Time now);
   void read(ConnectionId id, LinkSet& links, Time now);
+  bool lend_read(ConnectionId id, LinkSet& links);
+  void take_back_read(ConnectionId id, LinkSet& links, Time now);
   Instant& cut_until(NodeId from, NodeId to);
   ConnectionId choose_connection();
 
@@ -124,6 +131,10 @@ class Network {
   AgentDatagrams datagrams_;
   std::vector<std::unique_ptr<Interface>> interfaces_;
   std::deque<Socket> sockets_;  // by ConnectionId
+  // Reads that the agents have given to other threads, and when those will be done.
+  std::map<ConnectionId, std::pair<link::FrameBatch, Instant>> batches_;
+  Random lending_;
+  const int lent_read_percent_ = lending_.one_of({0, 0, 30, 100});
   std::vector<Instant> cuts_;
   std::pair<NodeId, NodeId> black_hole_{-1, -1};
   Instant black_hole_until_{};

@@ -17,6 +17,7 @@ namespace sluice::sim {
 
 struct World {
   World(std::uint64_t seed, bool tracing);
+  ~World() { network.drop_batches(); }
 
   // To the end of the job. Throws Violation.
   void run();

@@ -413,7 +413,7 @@ void Link::adopt(Connection& connection, const Greeting& from_peer, Time now) {
 
 // The connection.
 
-void Link::on_bytes(ConstBytes bytes, Time now) {
+void Link::on_bytes(Stream::Arrival bytes, Time now) {
   look_back(now);
   lull_.on_word(now);
   const bool awaits_receipts = awaits() == Awaits::kReceipts;

@@ -74,7 +74,7 @@ class Link {
   void adopt(Connection& connection, const Greeting& from_peer, Time now);
 
   // From the wire.
-  void on_bytes(ConstBytes bytes, Time now);
+  void on_bytes(Stream::Arrival bytes, Time now);
   void on_writable() { stream_.on_writable(); }
   void on_gone(Connection& connection, Time now);  // before the table forgets it
   void on_datagram(const Ping& datagram, Time now);

@@ -219,7 +219,27 @@ void LinkSet::on_bytes(ConnectionId id, ConstBytes bytes, Time now) {
   if (!connection && parts_->context.guests) parts_->context.guests->on_bytes(id, bytes);
   if (!connection) return;
   if (!is_established(*connection) && !parts_->handshaker.on_bytes(*connection, bytes, now)) return;
-  if (!bytes.empty()) parts_->links.touch(connection->link->peer()).on_bytes(bytes, now);
+  if (bytes.empty()) return;
+  const auto read = [&](link::FrameReader& reader, auto on_frame) { return reader.read(bytes, on_frame); };
+  parts_->links.touch(connection->link->peer()).on_bytes(read, now);
+}
+
+std::optional<link::FrameBatch> LinkSet::lend_batch(ConnectionId id) {
+  Connection* connection = parts_->context.connections.find(id);
+  if (!connection || !is_established(*connection) || !connection->session->reader.can_lend())
+    return std::nullopt;
+  return link::FrameBatch(connection->session->reader, parts_->context.buffers);
+}
+
+void LinkSet::on_batch(ConnectionId id, link::FrameBatch& batch, Time now) {
+  Connection* connection = parts_->on_event(id, now);
+  if (!connection) {
+    SLUICE_MARK("link: a batch had outlived its connection");
+    return;
+  }
+  if (batch.bytes() == 0) return void(batch.give_back(connection->session->reader, [](auto...) {}));
+  const auto read = [&](link::FrameReader& reader, auto on_frame) { return batch.give_back(reader, on_frame); };
+  parts_->links.touch(connection->link->peer()).on_bytes(read, now);
 }
 
 void LinkSet::on_writable(ConnectionId id, Time now) {

@@ -16,6 +16,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/agent/link/framing/frame_batch.h"
 #include "protocol/agent/link/total_silence.h"
 #include "protocol/agent/link/wire.h"
 #include "protocol/common/job_settings.h"
@@ -125,6 +126,10 @@ class LinkSet {
   void on_datagram(ConstBytes datagram, Time now);
   // Optional, and often empty. Bytes that are read to here before on_bytes() need not be copied.
   Bytes place_for_next_bytes(ConnectionId connection);
+  // Another way to read, in place of on_bytes(). Some connections have no batch to lend just now.
+  // Until it is back, nothing else may be read from that connection.
+  std::optional<link::FrameBatch> lend_batch(ConnectionId connection);
+  void on_batch(ConnectionId connection, link::FrameBatch& batch, Time now);
   // Mostly there is no limit. If there is, further bytes must stay in the connection.
   std::optional<std::size_t> most_bytes_to_read(ConnectionId connection) const;
   // For a wire that is out of descriptors: closes the oldest unidentified connection, if any.

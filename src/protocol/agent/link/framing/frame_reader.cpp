@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/mark.h"
 
 namespace sluice::link {
@@ -11,7 +12,8 @@ std::size_t PartialFrame::record_bytes_held() const {
   return std::min<std::size_t>(filled - sizeof header, header.record_bytes);
 }
 
-bool FrameReader::read(ConstBytes bytes, OnFrame on_frame) {
+bool FrameReader::read(ConstBytes bytes, OnFrame on_frame, OwnBuffers* own) {
+  SLUICE_CHECK(!is_lent_);
   while (!bytes.empty()) {
     if (unfinished_.filled == 0 && !inherited_.buffer && bytes.size() >= sizeof(FrameHeader)) {
       const FrameHeader header = load_header(bytes.data());
@@ -21,7 +23,7 @@ bool FrameReader::read(ConstBytes bytes, OnFrame on_frame) {
         continue;
       }
     }
-    if (!continue_unfinished(bytes, on_frame)) return false;
+    if (!continue_unfinished(bytes, on_frame, own)) return false;
   }
   return true;
 }
@@ -32,21 +34,37 @@ Bytes FrameReader::missing_part() {
       .subspan(unfinished_.filled);
 }
 
-bool FrameReader::continue_unfinished(ConstBytes& bytes, OnFrame on_frame) {
+FrameReader FrameReader::lend() {
+  SLUICE_CHECK(can_lend() && !is_lent_);
+  is_lent_ = true;
+  FrameReader lent(pool_, mac_);
+  lent.unfinished_ = std::exchange(unfinished_, {});
+  return lent;
+}
+
+void FrameReader::take_back(FrameReader& lent) {
+  is_lent_ = false;
+  mac_ = lent.mac_;
+  unfinished_ = std::move(lent.unfinished_);
+}
+
+bool FrameReader::continue_unfinished(ConstBytes& bytes, OnFrame on_frame, OwnBuffers* own) {
   if (!unfinished_.buffer) {
     fill(std::as_writable_bytes(std::span(&unfinished_.header, 1)), bytes);
     if (unfinished_.filled < sizeof(FrameHeader)) return true;
-    if (!begin_unfinished()) return false;
+    if (!begin_unfinished(own)) return false;
   }
   const Bytes frame(unfinished_.buffer.get(), frame_bytes(unfinished_.header));
   fill(frame, bytes);
   if (unfinished_.filled < frame.size()) return true;
 
-  const PartialFrame finished = std::exchange(unfinished_, {});
+  PartialFrame finished = std::exchange(unfinished_, {});
+  if (own) std::swap(own->finished, finished.buffer);
+  SLUICE_CHECK(!own || !finished.buffer);
   return check_and_deliver(frame, on_frame);
 }
 
-bool FrameReader::begin_unfinished() {
+bool FrameReader::begin_unfinished(OwnBuffers* own) {
   const FrameHeader& header = unfinished_.header;
   if (!has_sound_length(header)) return false;
   const bool is_numbered = header.record_bytes > 0 && !(header.flags & kLastWords);
@@ -57,7 +75,8 @@ bool FrameReader::begin_unfinished() {
     unfinished_.filled += kept.record_bytes_held();
     unfinished_.buffer = std::move(kept.buffer);
   } else {
-    unfinished_.buffer = pool_.take(frame_bytes(header));
+    unfinished_.buffer = own ? std::move(own->spare) : pool_.take(frame_bytes(header));
+    SLUICE_CHECK(unfinished_.buffer);
   }
   store_header(unfinished_.buffer.get(), header);
   return true;

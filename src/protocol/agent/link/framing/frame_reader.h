@@ -21,10 +21,16 @@ class FrameReader {
  public:
   using OnFrame = FunctionRef<void(const FrameHeader& header, ConstBytes records)>;
 
+  // For a reader that must not touch the pool. One read begins and ends at most one frame each.
+  struct OwnBuffers {
+    BufferPool::Buffer spare;
+    BufferPool::Buffer finished{};
+  };
+
   FrameReader(BufferPool& pool, const FrameMac& mac) : pool_(pool), mac_(mac) {}
 
   // False at the first corrupt frame, after which the reader is of no use.
-  bool read(ConstBytes bytes, OnFrame on_frame);
+  bool read(ConstBytes bytes, OnFrame on_frame, OwnBuffers* own = nullptr);
 
   // Where the rest of the unfinished frame belongs. Bytes that are read from there need no copy.
   Bytes missing_part();
@@ -35,9 +41,14 @@ class FrameReader {
   PartialFrame bequeath() { return std::move(inherited_.buffer ? inherited_ : unfinished_); }
   void inherit(PartialFrame frame) { inherited_ = std::move(frame); }
 
+  // For a FrameBatch. Meanwhile this reader seems to be between two frames.
+  bool can_lend() const { return !inherited_.buffer && (unfinished_.buffer || !unfinished_.filled); }
+  FrameReader lend();
+  void take_back(FrameReader& lent);
+
  private:
-  bool continue_unfinished(ConstBytes& bytes, OnFrame on_frame);
-  bool begin_unfinished();
+  bool continue_unfinished(ConstBytes& bytes, OnFrame on_frame, OwnBuffers* own);
+  bool begin_unfinished(OwnBuffers* own);
   void fill(Bytes whole, ConstBytes& bytes);
   bool check_and_deliver(ConstBytes frame, OnFrame on_frame);
 
@@ -45,6 +56,7 @@ class FrameReader {
   FrameMac mac_;
   PartialFrame unfinished_;
   PartialFrame inherited_;  // until the first numbered frame begins
+  bool is_lent_ = false;
 };
 
 }  // namespace sluice::link

@@ -47,12 +47,12 @@ void Stream::detach() {
   awaits_opening_ = !is_delivered();
 }
 
-Stream::News Stream::on_bytes(ConstBytes bytes, Time now) {
+Stream::News Stream::on_bytes(Arrival bytes, Time now) {
   News news;
   must_speak_ |= hears_nothing(now);  // to take that back
   last_arrival_ = now;
   FrameReader& reader = connection_->session->reader;
-  news.is_corrupt = !reader.read(bytes, [&](const FrameHeader& header, ConstBytes records) {
+  news.is_corrupt = !bytes(reader, [&](const FrameHeader& header, ConstBytes records) {
     news.breaks_protocol = news.breaks_protocol || !on_frame(header, records, news, now);
   });
   if (news.is_corrupt) reader.bequeath();

@@ -27,6 +27,9 @@ class Stream {
     bool breaks_protocol = false;
   };
 
+  // Passes on the frames in some bytes, with the result of FrameReader::read().
+  using Arrival = FunctionRef<bool(FrameReader&, FrameReader::OnFrame)>;
+
   Stream(Context& context, NodeId peer);
 
   Bytes append(std::size_t record_bytes) { return outgoing_.append(record_bytes); }
@@ -48,7 +51,7 @@ class Stream {
   void detach();
 
   // May call the listener. After corrupt bytes, the connection is of no use.
-  News on_bytes(ConstBytes bytes, Time now);
+  News on_bytes(Arrival bytes, Time now);
   void on_writable() { is_blocked_ = false; }
   Receipt receipt(Time now) const;
   // For a receipt that came by another way. Returns whether it shows movement.

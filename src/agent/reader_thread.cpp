@@ -1,0 +1,91 @@
+#include "agent/reader_thread.h"
+
+#include "base/x.h"
+#include "os/agent_bell.h"
+#include "os/blocked_signals.h"
+#include "os/clock.h"
+#include "os/scheduling.h"
+#include "os/spin.h"
+
+namespace sluice {
+namespace {
+
+// A wake-up takes about half as long as a task.
+#define kLongestSpin std::chrono::microseconds(XENV("X_SPIN", 300))
+constexpr Duration kLostSlice = std::chrono::microseconds(700);
+
+}  // namespace
+namespace os { Duration thread_time() { timespec t; clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t); return std::chrono::seconds(t.tv_sec) + std::chrono::nanoseconds(t.tv_nsec); } }
+
+ReaderThread::ReaderThread(const shm::Segment& segment, int agent_bell, std::optional<int> cpu)
+    : segment_(segment), agent_bell_(agent_bell), cpu_(cpu) {
+  const os::BlockedSignals blocked({});
+  thread_ = os::Thread([this] { run(); }, os::Thread::kShortStack);
+}
+
+ReaderThread::~ReaderThread() {
+  move_on_to(Stage::kEnding);
+  thread_.join();
+}
+
+void ReaderThread::move_on_to(Stage stage) {
+  if (stage == Stage::kReading || stage == Stage::kCopying) task_.given_at = os::now();
+  stage_.store(stage);
+  if (stage == Stage::kFree) return;
+  if (bell_.is_armed()) borrow_core(true);
+  bell_.ring();
+}
+
+void ReaderThread::borrow_core(bool is_borrowed) const {
+  if (cpu_) segment_.agent().has_reader[*cpu_].store(is_borrowed, std::memory_order_relaxed);
+}
+
+void ReaderThread::run() {
+  os::CpuSet own;
+  if (cpu_) own.add(*cpu_);
+  own.confine_calling_thread();
+  pthread_setname_np(pthread_self(), "sluice-reader");
+  os::prefer_prompt_wakeups();
+  std::optional<std::int32_t> lender;
+  for (Stage stage; (stage = await_work(lender)) != Stage::kEnding;) {
+    const Time began = os::now();
+    x::T xt{stage == Stage::kReading ? x::kRead : x::kCopy};
+    const Duration used_before = os::thread_time();
+    if (stage == Stage::kReading) task_.read->read_and_check();
+    for (const InboxCopy& copy : task_.copies) {
+      const auto [urgency, packets] = copy.finish();
+      segment_.board(copy.index).notify(urgency, packets);
+    }
+    task_.writes.send();
+    const Time ended = os::now();
+    task_.took += ended - began;
+    if (const Duration all = ended - task_.given_at; all > kLostSlice) {
+      const Duration lost = all - (os::thread_time() - used_before);
+      if (lost > kLostSlice) task_.lost += lost;
+    }
+    lender = task_.lender;
+    stage_.compare_exchange_strong(stage, stage == Stage::kReading ? Stage::kChecked : Stage::kCopied);
+    Flag& asleep = segment_.machine().agent_asleep;
+    if (asleep.load() && asleep.exchange(false)) os::ring_agent_bell(agent_bell_);
+  }
+  borrow_core(false);
+}
+
+ReaderThread::Stage ReaderThread::await_work(std::optional<std::int32_t> lender) {
+  const auto has_work = [&] {
+    const Stage stage = stage_.load();
+    return stage == Stage::kReading || stage == Stage::kCopying || stage == Stage::kEnding;
+  };
+  const Time until = os::now() + kLongestSpin;
+  while (!has_work()) {
+    os::pause_in_spin();
+    if (os::now() < until && (!lender || segment_.idle_cpu_of(*lender) == cpu_)) continue;
+    borrow_core(false);
+    const os::Doorbell::Ticket ticket = bell_.arm();
+    if (!has_work()) bell_.sleep(ticket), ++x::n[x::kSleep];
+    borrow_core(true);
+  }
+  return stage_.load();
+}
+
+}  // namespace sluice

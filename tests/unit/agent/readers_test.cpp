@@ -1,0 +1,167 @@
+// Real sockets, threads and inboxes. The test plays the ranks, and the least of a Machine.
+#include "agent/readers.h"
+
+#include <gtest/gtest.h>
+#include <sys/socket.h>
+
+#include "os/agent_bell.h"
+#include "os/clock.h"
+
+namespace sluice {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr NodeId kNodes = 4;
+constexpr std::int32_t kRanksHere = 4;
+
+std::byte filling(const PacketHeader& header) { return std::byte(header.sequence * 7 + header.source); }
+std::size_t length_of(const PacketHeader& header) { return header.sequence * 7919U % 30'000; }
+
+class SharedReading : public testing::Test, LinkListener {
+ protected:
+  struct Host {
+    Host(SharedReading& test, NodeId self)
+        : network(test.loop, std::move(test.listeners[self]), test.addresses),
+          links({.self = self, .nodes = kNodes}, network, test, os::now()) {
+      network.serve(links);
+    }
+    Network network;
+    LinkSet links;
+    std::uint32_t sent = 0;
+    std::uint32_t received = 0;  // by rank 0
+  };
+
+  void start(int spare_cores) {
+    for (os::SocketAddress& address : addresses) {
+      address.v4 = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+      const int fd = listeners.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
+      socklen_t length = address.length();
+      os::checked(bind(fd, &address.any, length), "bind");
+      os::checked(listen(fd, SOMAXCONN), "listen");
+      os::checked(getsockname(fd, &address.any, &length), "getsockname");
+    }
+    for (NodeId node = 0; node < kNodes; ++node) hosts.emplace_back(*this, node);
+    for (NodeId node = 1; node < kNodes; ++node) hosts[node].links.open(0, LinkWatch::kAlways);
+    readers.emplace(segment, hosts[0].network, ranks, bell.get(), spare_cores);
+  }
+
+  // Together they fit into the inbox.
+  void send_burst() {
+    for (NodeId node = 1; node < kNodes; ++node) {
+      for (int packet = 0; packet < 25; ++packet) {
+        const PacketHeader header{.source = node, .sequence = hosts[node].sent++};
+        const Bytes record = hosts[node].links.append(0, sizeof header + length_of(header));
+        std::ranges::fill(record, filling(header));
+        std::memcpy(record.data(), &header, sizeof header);
+      }
+    }
+  }
+
+  void on_records(NodeId, ConstBytes records, Time) override {
+    while (!records.empty()) {
+      const auto header = take_value<PacketHeader>(records);
+      SLUICE_CHECK(ranks.deliver(header, records.first(length_of(header))));
+      records = records.subspan(length_of(header));
+    }
+  }
+  void on_link_up(NodeId) override {}
+  void on_link_lost(NodeId, std::string_view what, Time) override { ADD_FAILURE() << what; }
+
+  void turn() {
+    for (Host& host : hosts) host.links.advance(os::now());
+    loop.run_once({});
+    readers->advance(os::now());
+    turns_with_copies += segment.has_copies_from_agent(inbox);
+    ASSERT_FALSE(segment.is_damaged(inbox));
+    for (; inbox.has_packet(); inbox.pop(*inbox.front())) {
+      const auto [header, payload, end, is_void] = inbox.front().value();
+      ASSERT_EQ(header.sequence, hosts[header.source].received++);
+      ASSERT_TRUE(std::ranges::equal(payload, std::vector(length_of(header), filling(header))));
+    }
+  }
+
+  void receive_all() {
+    const auto is_behind = [](const Host& host) { return host.received != host.sent; };
+    for (const Time give_up = os::now() + 60s; std::ranges::any_of(hosts, is_behind);) {
+      ASSERT_NO_FATAL_FAILURE(turn());
+      ASSERT_LT(os::now(), give_up);
+    }
+  }
+  void play_bursts(int count) {
+    for (int burst = 0; burst < count; ++burst) {
+      send_burst();
+      ASSERT_NO_FATAL_FAILURE(receive_all());
+    }
+  }
+
+  void break_connections() {
+    for (int fd = 0; fd < 256; ++fd) {
+      os::SocketAddress peer;
+      socklen_t length = sizeof peer;
+      if (getpeername(fd, &peer.any, &length) == 0 && peer.v4.sin_port == addresses[0].v4.sin_port)
+        shutdown(fd, SHUT_RDWR);
+    }
+  }
+
+  const shm::Segment segment{
+      shm::Segment::create({.job = {.shape = {.ranks = kNodes * kRanksHere, .nodes = kNodes},
+                                    .readers = ReaderUse::kAlways}})
+          .get()};
+  shm::PacketRing& inbox = segment.inbox(0);
+  SharedRanks ranks{segment, false};
+  os::FileDescriptor bell = os::make_agent_bell();
+  os::EventLoop loop;
+  std::vector<os::SocketAddress> addresses{kNodes};
+  std::vector<os::FileDescriptor> listeners;
+  std::deque<Host> hosts;
+  std::optional<Readers> readers;
+  int turns_with_copies = 0;
+};
+
+TEST_F(SharedReading, EachSendersPacketsArriveWholeAndInOrderThroughBrokenConnections) {
+  start(3);
+  for (int round = 0; round < 6; ++round) {
+    ASSERT_NO_FATAL_FAILURE(play_bursts(5));
+    send_burst();
+    for (int turns = 0; turns <= round; ++turns) turn();
+    break_connections();
+    ASSERT_NO_FATAL_FAILURE(receive_all());
+  }
+  EXPECT_GT(turns_with_copies, 0);
+  EXPECT_GT(hosts[0].links.counters().reconnects, 0U);
+  EXPECT_EQ(hosts[0].links.counters().corrupt_frames, 0U);
+}
+
+TEST_F(SharedReading, OnlyRanksThatWaitLendTheirCores) {
+  const os::CpuSet allowed = os::CpuSet::allowed_to();
+  if (allowed.size() < 2) GTEST_SKIP() << "the agent needs a core for itself";
+  start(0);
+  ASSERT_NO_FATAL_FAILURE(play_bursts(5));
+  EXPECT_EQ(turns_with_copies, 0);
+  for (int cpu = 0, index = 1; index < 3; ++cpu) {
+    if (allowed.contains(cpu)) segment.board(index++).waits_on.store(cpu + 1);
+  }
+  ASSERT_NO_FATAL_FAILURE(play_bursts(5));
+  EXPECT_GT(turns_with_copies, 0);
+}
+
+TEST_F(SharedReading, AnyNumberMayStandWhereARankShowsItsCore) {
+  start(0);
+  for (const std::int32_t stray : {-1, INT32_MIN, INT32_MAX, os::CpuSet::kCapacity}) {
+    segment.board(1).waits_on.store(stray);
+    ASSERT_NO_FATAL_FAILURE(play_bursts(2));
+  }
+}
+
+TEST_F(SharedReading, TheAgentMayEndWhileItsReadersWork) {
+  start(3);
+  ASSERT_NO_FATAL_FAILURE(play_bursts(2));
+  send_burst();
+  while (!segment.has_copies_from_agent(inbox)) ASSERT_NO_FATAL_FAILURE(turn());
+  readers.reset();
+  EXPECT_TRUE(std::ranges::none_of(segment.agent().has_reader, std::identity()));
+}
+
+}  // namespace
+}  // namespace sluice
