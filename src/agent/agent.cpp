@@ -12,7 +12,6 @@
 #include "agent/shared_ranks.h"
 #include "agent/socket_exchange.h"
 #include "base/wrapping.h"
-#include "base/x.h"
 #include "os/agent_bell.h"
 #include "os/clock.h"
 #include "os/cpu_quota.h"
@@ -34,13 +33,8 @@ constexpr Duration kAuditInterval = std::chrono::seconds(1);
 // the agent asks for one only while it has packets to carry, and not for a mere tick.
 constexpr Duration kBorrowsFor = std::chrono::milliseconds(20);
 constexpr Duration kMoveInterval = std::chrono::milliseconds(10);
+constexpr Duration kMoveToIdleInterval = std::chrono::milliseconds(1);
 
-CreditLimits x_credit(CreditLimits c) {
-  c.lent_total = XENV("X_LENT", 8) * kMiB;
-  c.lent_per_link = XENV("X_LINK", 1) * kMiB;
-  c.largest_loan = XENV("X_LOAN", 256) * kKiB;
-  return c;
-}
 HostLoad load_of(const AgentSetup& setup) {
   const JobShape& shape = setup.job.shape;
   const int ranks_each = shape.ranks_on(shape.band_count > 0 ? setup.self : 0);
@@ -111,7 +105,7 @@ struct Agent::Parts {
                  .self = setup.self,
                  .key = setup.key,
                  .host_names = std::move(setup.host_names),
-                 .credit = x_credit(CreditLimits::for_pool(setup.job.pool_bytes)),
+                 .credit = CreditLimits::for_pool(setup.job.pool_bytes),
                  .counter_origin = kCounterOrigin,
                  .world_ranks = std::move(setup.world_ranks),
                  .start_timeout = setup.start_timeout,
@@ -162,10 +156,11 @@ struct Agent::Parts {
 
   // Its readers wait for it, so it must not share a core with a rank that runs.
   void move_to_idle_core() {
-    if (segment.facts().cores != shm::CoreSupply::kForRanks || last_turn < next_move_to_idle) return;
+    if (segment.facts().cores != shm::CoreSupply::kForRanks || last_turn < next_move_to_idle)
+      return;
     const std::optional<int> cpu = readers.core_for_agent(last_turn);
     if (!cpu) return;
-    next_move_to_idle = last_turn + kMoveInterval / 10;
+    next_move_to_idle = last_turn + kMoveToIdleInterval;
     const os::CpuSet allowed = os::CpuSet::allowed_to();
     os::CpuSet one;
     one.add(*cpu);
@@ -197,9 +192,9 @@ struct Agent::Parts {
     }
     Flag& asleep = segment.machine().agent_asleep;
     asleep.store(true);
-    loop.run_once(has_work()
-                      ? Time{}
-                      : std::min({deadline, machine.deadline(), inboxes.deadline(), readers.deadline()}));
+    loop.run_once(has_work() ? Time{}
+                             : std::min({deadline, machine.deadline(), inboxes.deadline(),
+                                         readers.deadline()}));
     asleep.store(false, std::memory_order_relaxed);
   }
 
@@ -220,9 +215,10 @@ struct Agent::Parts {
     moved_packets |= ranks.read_outboxes(machine, last_turn);
     moved_packets |= readers.advance(last_turn);
     machine.advance(last_turn);
-    readers.advance(last_turn);
-    if (XENV("X_MOVE", 1)) move_to_idle_core();
-    if (static bool said; !said && segment.agent().finalized.load() && machine.config().self == 0) said = true, x::print();
+    readers.advance(last_turn);  // for what the Machine has written
+    move_to_idle_core();
+    if (segment.agent().started.load() && !std::exchange(has_shown_round_trip, true))
+      segment.agent().round_trip.store(network.least_round_trip());
     if (while_starting) watch_start();
     moved_packets |= ranks.wake_receivers();
     ranks.note_own_waits(last_turn);
@@ -297,6 +293,7 @@ struct Agent::Parts {
   Time next_audit{};
   Time borrows_until{};
   bool was_stopped = false;
+  bool has_shown_round_trip = false;
   std::optional<os::CpuSet>
       first_ranks_cpus;  // if it is bound, and there are others to choose from
   Time next_move{};

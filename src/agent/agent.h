@@ -1,8 +1,8 @@
 // One machine's agent. The Machine makes its decisions, and this class joins that to TCP sockets
 // and to the shared memory of the machine's ranks.
 //
-// Its owner is the supervisor that starts and reaps the ranks (src/launch). Everything happens on
-// the owner's one thread, in this order:
+// Its owner is the supervisor that starts and reaps the ranks (src/launch). All but the work of its
+// Readers happens on the owner's one thread, in this order:
 //
 //  1. The owner makes the Agent, which creates the shared memory.
 //  2. It starts each rank with inherited_descriptors() and environment().

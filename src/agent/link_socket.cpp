@@ -108,8 +108,6 @@ os::FileDescriptor start_connecting(const os::SocketAddress& address) {
 
 int pending_error(int socket) { return option_of(socket, SOL_SOCKET, SO_ERROR); }
 
-void send_held_bytes(int socket) { set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1); }
-
 void discard_backlog(int socket) {
   int socket_queue = 0;
   if (ioctl(socket, SIOCOUTQ, &socket_queue) < 0 || socket_queue < kMoreThanAHandshakeBytes) return;

@@ -34,7 +34,4 @@ std::optional<Duration> age_of_last_segment(int socket);
 // Closing a socket with unread input resets it, and discards what it has yet to send.
 void discard_input(int socket);
 
-// Sends what has been written with MSG_MORE.
-void send_held_bytes(int socket);
-
 }  // namespace sluice

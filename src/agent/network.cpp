@@ -14,7 +14,6 @@
 #include "agent/link_socket.h"
 #include "agent/ping_socket.h"
 #include "base/check.h"
-#include "base/x.h"
 #include "os/clock.h"
 
 namespace sluice {
@@ -27,28 +26,45 @@ constexpr int kReadsPerEvent = 2;
 constexpr int kAcceptsPerEvent = 64;
 // A shorter read costs less than handing it to another thread.
 constexpr std::size_t kLongReadBytes = 16 * kKiB;
+constexpr std::size_t kMostHeldBytes = 16 * kKiB;
 
 bool would_block(int error) { return error == EAGAIN || error == EINTR; }
 bool is_out_of_descriptors(int error) { return error == EMFILE || error == ENFILE; }
+
+// An error is left for the reading side to find, after whatever the peer sent before it.
+std::size_t send_pieces(int socket, std::span<const ConstBytes> pieces) {
+  SLUICE_CHECK(pieces.size() <= kMaxPieces);
+  std::array<iovec, kMaxPieces> vectors;
+  for (std::size_t i = 0; i < pieces.size(); ++i)
+    vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = pieces.size()};
+  const ssize_t result = pieces.size() == 1
+                             ? send(socket, pieces[0].data(), pieces[0].size(), MSG_NOSIGNAL)
+                             : sendmsg(socket, &message, MSG_NOSIGNAL);
+  return std::max<ssize_t>(result, 0);
+}
+
+// Removes what the socket has taken.
+void send_from(std::vector<std::byte>& bytes, int socket) {
+  if (bytes.empty()) return;
+  const std::size_t taken = send_pieces(socket, std::array{ConstBytes(bytes)});
+  bytes.erase(bytes.begin(), bytes.begin() + static_cast<std::ptrdiff_t>(taken));
+}
 
 // Returns nothing once the connection has ended.
 std::optional<std::size_t> receive(int socket, Bytes first, Bytes second) {
   iovec pieces[] = {{first.data(), first.size()}, {second.data(), second.size()}};
   msghdr message{.msg_iov = pieces, .msg_iovlen = std::size(pieces)};
-  const ssize_t result = first.empty() ? recv(socket, second.data(), second.size(), 0)
-                                       : recvmsg(socket, &message, 0);
+  const ssize_t result =
+      first.empty() ? recv(socket, second.data(), second.size(), 0) : recvmsg(socket, &message, 0);
   if (result == 0 || (result < 0 && !would_block(errno))) return std::nullopt;
   return std::max<ssize_t>(result, 0);
 }
 
 }  // namespace
 
-void HeldWrites::send() {
-  for (const auto& socket : sockets) send_held_bytes(socket->get());
-  sockets.clear();
-}
-
-void LentRead::read_and_check() {
+void LentRead::write_read_and_check() {
+  send_from(unsent, socket->get());
   const auto [first, second] = batch.places();
   const std::optional<std::size_t> bytes = receive(socket->get(), first, second);
   has_ended = !bytes;
@@ -62,6 +78,8 @@ struct Network::Parts {
     bool awaits_room = false;
     bool is_deferred = false;  // its next read is in the queue, or is lent
     bool had_long_read = false;
+    bool is_being_written = false;  // by the thread that has its read
+    std::vector<std::byte> held{};  // they follow those bytes, and precede any others
   };
   struct FailedDial {
     ConnectionId id;
@@ -80,16 +98,31 @@ struct Network::Parts {
   }
 
   void watch(const Socket& socket) {
-    loop.change(socket.fd->get(), (socket.is_deferred ? 0U : EPOLLIN) | (socket.awaits_room ? EPOLLOUT : 0U));
+    loop.change(socket.fd->get(),
+                (socket.is_deferred ? 0U : EPOLLIN) | (socket.awaits_room ? EPOLLOUT : 0U));
   }
-  void set_deferred(Socket& socket, bool is_deferred) {
-    socket.is_deferred = is_deferred;
+  void defer(ConnectionId id, Socket& socket) {
+    if (std::exchange(socket.is_deferred, true)) return;
+    deferred.push_back(id);
     watch(socket);
+  }
+  void read_here(ConnectionId id, Socket& socket) {
+    socket.is_deferred = false;
+    socket.awaits_room |= !send_held(socket);
+    watch(socket);
+    read_once(id);
+  }
+  // Returns whether the socket is free for further bytes.
+  static bool send_held(Socket& socket) {
+    if (socket.is_being_written) return false;
+    send_from(socket.held, socket.fd->get());
+    return socket.held.empty();
   }
 
   void remove(ConnectionId id) {
-    const Socket* socket = find(id);
+    Socket* socket = find(id);
     if (!socket) return;
+    send_held(*socket);
     loop.remove(socket->fd->get());
     discard_input(socket->fd->get());
     sockets.erase(id);
@@ -125,7 +158,6 @@ struct Network::Parts {
   std::deque<ConnectionId> deferred;
   Duration time_in_long_reads{};
   bool holds_writes = false;
-  HeldWrites held_writes;
 
   // A dial that fails at once is reported from the event loop: dial() must not call back.
   std::vector<FailedDial> failed_dials;
@@ -138,11 +170,12 @@ void Network::Parts::on_ready(ConnectionId id, std::uint32_t events) {
   if (events != EPOLLIN) {
     Socket& socket = *find(id);
     if (std::exchange(socket.is_connecting, false)) {
-      if (events & (EPOLLERR | EPOLLHUP)) return on_dial_failed(id, pending_error(socket.fd->get()));
+      if (events & (EPOLLERR | EPOLLHUP))
+        return on_dial_failed(id, pending_error(socket.fd->get()));
       loop.change(socket.fd->get(), EPOLLIN);
       return links->on_connected(id, os::now());
     }
-    if (events & EPOLLOUT) {
+    if ((events & EPOLLOUT) && send_held(socket)) {
       socket.awaits_room = false;
       watch(socket);
       links->on_writable(id, os::now());
@@ -151,10 +184,7 @@ void Network::Parts::on_ready(ConnectionId id, std::uint32_t events) {
   }
   Socket* const socket = find(id);
   if (!socket || socket->is_deferred) return;
-  if (defers_long_reads && socket->had_long_read) {
-    deferred.push_back(id);
-    return set_deferred(*socket, true);
-  }
+  if (defers_long_reads && socket->had_long_read) return defer(id, *socket);
   // A broken connection is read to its end too: the peer's last words may report a failure.
   for (int reads = 0; reads < kReadsPerEvent && read_once(id); ++reads) {
   }
@@ -167,11 +197,9 @@ bool Network::Parts::read_once(ConnectionId id) {
   const Bytes place = links->place_for_next_bytes(id);
   const std::size_t room = links->most_bytes_to_read(id).value_or(kReadBufferBytes);
   const Time began = os::now();
-  x::T xt{x::kInline};
   const auto bytes = receive(socket->fd->get(), place, {read_buffer.get(), room});
   if (!bytes) on_broken(id);
   if (bytes.value_or(0) == 0) return false;
-  x::bytes += *bytes;
   const bool is_long = socket->had_long_read = *bytes >= kLongReadBytes;
   const std::size_t in_place = std::min(*bytes, place.size());
   const std::size_t in_buffer = *bytes - in_place;
@@ -249,10 +277,11 @@ void Network::serve(LinkSet& links) {
                        [&links](ConstBytes datagram) { links.on_datagram(datagram, os::now()); });
 }
 
-Duration Network::take_time_in_long_reads() { return std::exchange(parts_->time_in_long_reads, {}); }
+Duration Network::take_time_in_long_reads() {
+  return std::exchange(parts_->time_in_long_reads, {});
+}
 void Network::defer_long_reads(bool defers) { parts_->defers_long_reads = defers; }
-void Network::hold_writes(bool holds) { parts_->holds_writes = holds; }
-HeldWrites& Network::held_writes() { return parts_->held_writes; }
+void Network::hold_short_writes(bool holds) { parts_->holds_writes = holds; }
 bool Network::has_deferred_read() const { return !parts_->deferred.empty(); }
 
 std::optional<LentRead> Network::lend_deferred_read() {
@@ -260,31 +289,42 @@ std::optional<LentRead> Network::lend_deferred_read() {
   parts_->deferred.pop_front();
   Parts::Socket* const socket = parts_->find(id);
   if (!socket) return std::nullopt;
-  if (std::optional<link::FrameBatch> batch = parts_->links->lend_batch(id))
-    return LentRead{id, socket->fd, std::move(*batch)};
-  parts_->set_deferred(*socket, false);
-  parts_->read_once(id);
+  if (std::optional<link::FrameBatch> batch = parts_->links->lend_batch(id)) {
+    socket->is_being_written = !socket->held.empty();
+    return LentRead{id, socket->fd, std::exchange(socket->held, {}), std::move(*batch)};
+  }
+  parts_->read_here(id, *socket);
   return std::nullopt;
 }
 
 void Network::take_back(LentRead& read) {
   const ConnectionId id = read.connection;
-  x::T xt{x::kTake};
-  x::bytes += read.batch.bytes();
+  if (Parts::Socket* const socket = parts_->find(id)) {
+    socket->is_being_written = false;
+    socket->held.insert(socket->held.begin(), read.unsent.begin(), read.unsent.end());
+  }
   parts_->links->on_batch(id, read.batch, os::now());
   Parts::Socket* const socket = parts_->find(id);
   if (!socket) return;
   if (read.has_ended) return parts_->on_broken(id);
-  if (read.batch.is_full()) return parts_->deferred.push_back(id);
-  socket->had_long_read = read.batch.bytes() >= kLongReadBytes || XENV("X_STICKY", 1);
-  parts_->set_deferred(*socket, false);
+  socket->awaits_room |= !read.unsent.empty();
+  socket->is_deferred = read.batch.is_full() || (read.unsent.empty() && !socket->held.empty());
+  if (socket->is_deferred) parts_->deferred.push_back(id);
+  if (!socket->is_deferred || socket->awaits_room) parts_->watch(*socket);
 }
 
 void Network::end_deferrals() {
   for (const ConnectionId id : std::exchange(parts_->deferred, {})) {
-    if (Parts::Socket* socket = parts_->find(id)) parts_->set_deferred(*socket, false);
-    parts_->read_once(id);
+    if (Parts::Socket* socket = parts_->find(id)) parts_->read_here(id, *socket);
   }
+}
+
+Duration Network::least_round_trip() const {
+  std::optional<Duration> least;
+  for (const auto& [id, socket] : parts_->sockets) {
+    if (!socket.is_connecting) least = std::min(least.value_or(Duration::max()), round_trip_of(id));
+  }
+  return least.value_or(Duration{});
 }
 
 Duration Network::round_trip_of(ConnectionId connection) const {
@@ -315,24 +355,17 @@ ConnectionId Network::dial(NodeId peer) {
 
 std::size_t Network::write(ConnectionId connection, std::span<const ConstBytes> pieces) {
   Parts::Socket* socket = parts_->find(connection);
-  SLUICE_CHECK(socket && pieces.size() <= kMaxPieces);
-  const int fd = socket->fd->get();
-  x::T xt{x::kSend};
-  std::array<iovec, kMaxPieces> vectors;
+  SLUICE_CHECK(socket);
   std::size_t offered = 0;
-  for (std::size_t i = 0; i < pieces.size(); ++i) {
-    vectors[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
-    offered += pieces[i].size();
+  for (const ConstBytes piece : pieces) offered += piece.size();
+  std::vector<std::byte>& held = socket->held;
+  const bool holds = socket->is_being_written || (parts_->holds_writes && socket->had_long_read);
+  if (holds && held.size() + offered <= kMostHeldBytes) {
+    for (const ConstBytes piece : pieces) held.insert(held.end(), piece.begin(), piece.end());
+    parts_->defer(connection, *socket);
+    return offered;
   }
-  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = pieces.size()};
-  const bool is_held = parts_->holds_writes && socket->had_long_read;
-  auto& held = parts_->held_writes.sockets;
-  if (is_held && std::ranges::find(held, socket->fd) == held.end()) held.push_back(socket->fd);
-  const int flags = MSG_NOSIGNAL | (is_held ? MSG_MORE : 0);
-  const ssize_t result = pieces.size() == 1 ? send(fd, pieces[0].data(), offered, flags)
-                                            : sendmsg(fd, &message, flags);
-  // An error is left for the reading side to find, after whatever the peer sent before it.
-  const std::size_t taken = std::max<ssize_t>(result, 0);
+  const std::size_t taken = Parts::send_held(*socket) ? send_pieces(socket->fd->get(), pieces) : 0;
   if (taken < offered) {
     socket->awaits_room = true;
     parts_->watch(*socket);

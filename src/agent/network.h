@@ -2,9 +2,9 @@
 // call this class as their Wire. It owns the descriptors, and reports their events to the LinkSet
 // from within the event loop.
 //
-// Everything runs on the agent's thread, and nothing blocks. Call serve() once, before the loop
-// first runs. write() keeps no pointer to the caller's bytes, and the bytes that it passes to the
-// links are valid only during that call.
+// All but a LentRead runs on the agent's thread, and nothing blocks. Call serve() once, before the
+// loop first runs. write() keeps no pointer to the caller's bytes, and the bytes that it passes to
+// the links are valid only during that call.
 #pragma once
 
 #include <functional>
@@ -20,20 +20,14 @@ namespace sluice {
 // Turns an address in the list of machines into the one that this machine must dial.
 using AddressView = std::function<os::SocketAddress(os::SocketAddress)>;
 
-// Writes that the kernel has taken but not yet sent, which is most of their cost. Any thread may
-// have it send them, as any packet that arrives on that connection does.
-struct HeldWrites {
-  void send();
-
-  std::vector<std::shared_ptr<const os::FileDescriptor>> sockets;
-};
-
-// One read of a link's socket, which any thread may make. See link::FrameBatch.
+// A read of a link's socket, and before it any writes that were held back. Any thread may make
+// them. See link::FrameBatch.
 struct LentRead {
-  void read_and_check();
+  void write_read_and_check();
 
   ConnectionId connection = 0;
   std::shared_ptr<const os::FileDescriptor> socket;  // the link may drop it meanwhile
+  std::vector<std::byte> unsent;
   link::FrameBatch batch;
   bool has_ended = false;
 };
@@ -56,12 +50,14 @@ class Network : public Wire {
   std::optional<LentRead> lend_deferred_read();  // empty if it has been dealt with here
   void take_back(LentRead& read);
   void end_deferrals();
-  // While this is on, the owner must see to it that the held writes are sent soon.
-  void hold_writes(bool holds);
-  HeldWrites& held_writes();
+  // While this is on, a short write to such a connection is held for its next read, which it puts
+  // into the queue. It would take far longer than all else that the agent does for a read.
+  void hold_short_writes(bool holds);
 
   // The shortest that the kernel has seen on it.
   Duration round_trip_of(ConnectionId connection) const;
+  // The same over all connections, or zero if there is none.
+  Duration least_round_trip() const;
   // The links and their guests hear no more of this connection.
   os::FileDescriptor give_away(ConnectionId connection);
 

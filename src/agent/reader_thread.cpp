@@ -1,6 +1,5 @@
 #include "agent/reader_thread.h"
 
-#include "base/x.h"
 #include "os/agent_bell.h"
 #include "os/blocked_signals.h"
 #include "os/clock.h"
@@ -11,11 +10,10 @@ namespace sluice {
 namespace {
 
 // A wake-up takes about half as long as a task.
-#define kLongestSpin std::chrono::microseconds(XENV("X_SPIN", 300))
-constexpr Duration kLostSlice = std::chrono::microseconds(700);
+constexpr Duration kLongestSpin = std::chrono::microseconds(300);
+constexpr Duration kLostSlice = os::PreemptionWatch::kShortestGap;
 
 }  // namespace
-namespace os { Duration thread_time() { timespec t; clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t); return std::chrono::seconds(t.tv_sec) + std::chrono::nanoseconds(t.tv_nsec); } }
 
 ReaderThread::ReaderThread(const shm::Segment& segment, int agent_bell, std::optional<int> cpu)
     : segment_(segment), agent_bell_(agent_bell), cpu_(cpu) {
@@ -48,27 +46,27 @@ void ReaderThread::run() {
   os::prefer_prompt_wakeups();
   std::optional<std::int32_t> lender;
   for (Stage stage; (stage = await_work(lender)) != Stage::kEnding;) {
-    const Time began = os::now();
-    x::T xt{stage == Stage::kReading ? x::kRead : x::kCopy};
-    const Duration used_before = os::thread_time();
-    if (stage == Stage::kReading) task_.read->read_and_check();
-    for (const InboxCopy& copy : task_.copies) {
-      const auto [urgency, packets] = copy.finish();
-      segment_.board(copy.index).notify(urgency, packets);
-    }
-    task_.writes.send();
-    const Time ended = os::now();
-    task_.took += ended - began;
-    if (const Duration all = ended - task_.given_at; all > kLostSlice) {
-      const Duration lost = all - (os::thread_time() - used_before);
-      if (lost > kLostSlice) task_.lost += lost;
-    }
+    work(stage);
     lender = task_.lender;
-    stage_.compare_exchange_strong(stage, stage == Stage::kReading ? Stage::kChecked : Stage::kCopied);
+    stage_.compare_exchange_strong(stage,
+                                   stage == Stage::kReading ? Stage::kChecked : Stage::kCopied);
     Flag& asleep = segment_.machine().agent_asleep;
     if (asleep.load() && asleep.exchange(false)) os::ring_agent_bell(agent_bell_);
   }
   borrow_core(false);
+}
+
+void ReaderThread::work(Stage stage) {
+  const Duration used_before = os::time_on_processor();
+  if (stage == Stage::kReading) task_.read->write_read_and_check();
+  for (const InboxCopy& copy : task_.copies) {
+    const auto [urgency, packets] = copy.finish();
+    segment_.board(copy.index).notify(urgency, packets);
+  }
+  const Duration used = os::time_on_processor() - used_before;
+  task_.took += used;
+  if (const Duration lost = os::now() - task_.given_at - used; lost > kLostSlice)
+    task_.lost += lost;
 }
 
 ReaderThread::Stage ReaderThread::await_work(std::optional<std::int32_t> lender) {
@@ -82,7 +80,7 @@ ReaderThread::Stage ReaderThread::await_work(std::optional<std::int32_t> lender)
     if (os::now() < until && (!lender || segment_.idle_cpu_of(*lender) == cpu_)) continue;
     borrow_core(false);
     const os::Doorbell::Ticket ticket = bell_.arm();
-    if (!has_work()) bell_.sleep(ticket), ++x::n[x::kSleep];
+    if (!has_work()) bell_.sleep(ticket);
     borrow_core(true);
   }
   return stage_.load();

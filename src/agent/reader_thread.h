@@ -20,7 +20,6 @@ class ReaderThread {
   struct Task {
     std::optional<LentRead> read;
     std::vector<InboxCopy> copies;
-    HeldWrites writes;
     Time given_at{};
     Duration took{};
     Duration lost{};  // in waits for its processor
@@ -40,6 +39,7 @@ class ReaderThread {
 
  private:
   void run();
+  void work(Stage stage);
   Stage await_work(std::optional<std::int32_t> lender);
   void borrow_core(bool is_borrowed) const;
 

@@ -3,7 +3,6 @@
 #include <sched.h>
 
 #include "os/clock.h"
-#include "base/x.h"
 
 namespace sluice {
 namespace {
@@ -11,13 +10,19 @@ namespace {
 using namespace std::chrono_literals;
 
 // Together they are faster than a rank can receive.
-#define kMostAtOnce std::size_t(XENV("X_MOST", 5))
+constexpr std::size_t kMostAtOnce = 6;
 // The load is the time spent on long reads, less a share of all time.
 constexpr int kShareOfTimeForgiven = 4;
 constexpr Duration kLoadToShare = 300us;
 constexpr Duration kHighestLoad = 1ms;
 // A rank that is slower than one read in this time needs no readers.
-#define kLongestHold std::chrono::microseconds(XENV("X_HOLD", 250))
+constexpr Duration kLongestHold = 250us;
+// A reader that another program keeps from its core holds up a whole inbox. One such time may be a
+// daemon's, so the pause that follows grows only as it happens again.
+constexpr Duration kMostTimeLost = 8ms;
+constexpr Duration kShortestPause = 16ms;
+constexpr Duration kLongestPause = 1s;
+constexpr Duration kLossRecursWithin = 100ms;
 constexpr Duration kStaysReceiverFor = 5ms;
 constexpr std::size_t kMuchBytes = 16 * kKiB;
 
@@ -29,12 +34,10 @@ Readers::Readers(const shm::Segment& segment, Network& network, SharedRanks& ran
       network_(network),
       ranks_(ranks),
       agent_bell_(agent_bell),
-      spare_cores_(spare_cores + XENV("X_SPARE", 0)),
+      spare_cores_(spare_cores),
       receives_until_(segment.rank_count()) {}
 
 bool Readers::advance(Time now) {
-  { static auto last = __rdtsc(); const auto d = __rdtsc() - last; last += d;
-    if (is_sharing_ && d < 3000000) { x::t[x::kShare] += d; x::t[x::kBusy] += d * busy_.size(); if (busy_.empty()) x::t[x::kStarve] += d; } }
   weigh_load(now);
   if (busy_.empty() && !network_.has_deferred_read()) [[likely]]
     return false;
@@ -43,54 +46,54 @@ bool Readers::advance(Time now) {
     ReaderThread& reader = *busy.reader;
     const Stage stage = reader.stage();
     if (stage == Stage::kCopied) finish(reader);
-    if (stage != Stage::kChecked || is_held) continue;
-    is_held = must_wait_for_room(reader.task().read->batch.bytes(), now);
-    if (!is_held) deliver(reader, now);
+    if (stage != Stage::kChecked) continue;
+    const std::size_t bytes = reader.task().read->batch.bytes();
+    if (bytes >= kMuchBytes) {
+      is_held = is_held || must_wait_for_room(bytes, now);
+      if (is_held) continue;
+    }
+    deliver(reader, now);
   }
   std::erase_if(busy_, [](const Busy& busy) { return busy.reader->stage() == Stage::kFree; });
   show_copies();
   hand_out_reads(now);
-  send_held_writes(now);
   return true;
 }
 
-void Readers::send_held_writes(Time now) {
-  const bool holds = !busy_.empty() && !segment_.agent().is_stopped() && XENV("X_PUSH", 2);
-  network_.hold_writes(holds);
-  HeldWrites& writes = network_.held_writes();
-  if (writes.sockets.empty()) return void(holds_writes_since_ = kNever);
-  holds_writes_since_ = std::min(holds_writes_since_, now);
-  if (holds && now - holds_writes_since_ < 1us * XENV("X_LAZY", 0)) return;
-  holds_writes_since_ = kNever;
-  ReaderThread* const reader = holds && XENV("X_PUSH", 2) == 2 ? find_free_reader(now) : nullptr;
-  if (!reader) {
-    x::T xt{x::kAdv};
-    return writes.send();
-  }
-  std::swap(reader->task().writes, writes);
-  busy_.push_back({reader});
-  reader->move_on_to(Stage::kCopying);
+bool Readers::has_news() const {
+  return std::ranges::any_of(busy_,
+                             [&](const Busy& busy) {
+                               const Stage stage = busy.reader->stage();
+                               return stage == Stage::kCopied ||
+                                      (stage == Stage::kChecked && held_until_ == kNever);
+                             }) ||
+         (busy_.empty() && network_.has_deferred_read());
 }
 
-bool Readers::has_news() const {
-  return std::ranges::any_of(busy_, [&](const Busy& busy) {
-    const Stage stage = busy.reader->stage();
-    return stage == Stage::kCopied || (stage == Stage::kChecked && held_until_ == kNever);
-  }) || (busy_.empty() && network_.has_deferred_read());
+// If no reader finishes, the load falls and the agent reads the other links itself.
+Time Readers::deadline() const {
+  return std::min(held_until_, network_.has_deferred_read() ? weighed_at_ + kHighestLoad : kNever);
 }
 
 void Readers::weigh_load(Time now) {
   const Duration forgiven = (now - std::exchange(weighed_at_, now)) / kShareOfTimeForgiven;
-  load_ = std::clamp(load_ + network_.take_time_in_long_reads() - forgiven, Duration{}, kHighestLoad);
+  load_ =
+      std::clamp(load_ + network_.take_time_in_long_reads() - forgiven, Duration{}, kHighestLoad);
   lost_ = std::max(lost_ - forgiven, Duration{});
-  if (lost_ > 8ms && XENV("X_ABSTAIN", 1)) {
+  if (lost_ > kMostTimeLost) {
+    const bool has_recurred = now < paused_until_ + kLossRecursWithin;
+    if (now >= paused_until_)
+      pause_ =
+          has_recurred ? std::clamp(4 * pause_, kShortestPause, kLongestPause) : kShortestPause;
+    paused_until_ = now + pause_;
     lost_ = {};
-    ++x::n[x::kHeld];
-    abstains_until_ = now + 200ms;
   }
-  is_sharing_ = now >= abstains_until_ && segment_.facts().cores != shm::CoreSupply::kShort &&
-                load_ > (is_sharing_ ? Duration{} : kLoadToShare) && kMostAtOnce > 0;
-  if (busy_.empty()) network_.defer_long_reads(is_sharing_ && find_free_reader(now));
+  const ReaderUse use = segment_.facts().job.readers;
+  is_sharing_ =
+      use == ReaderUse::kAlways ||
+      (use == ReaderUse::kAutomatic && segment_.facts().cores != shm::CoreSupply::kShort &&
+       now >= paused_until_ && load_ > (is_sharing_ ? Duration{} : kLoadToShare));
+  network_.defer_long_reads(is_sharing_ && (!busy_.empty() || find_free_reader(now)));
 }
 
 void Readers::finish(ReaderThread& reader) {
@@ -113,7 +116,6 @@ bool Readers::must_wait_for_room(std::size_t bytes, Time now) {
                  segment_.inbox(index).holds_more_than(most_held);
   }
   const bool waits = lacks_room && now < held_until_ && !segment_.agent().is_stopped();
-  if (lacks_room && !waits) ++x::n[x::kForced];
   held_until_ = waits ? std::min(held_until_, now + kLongestHold) : kNever;
   return waits;
 }
@@ -130,7 +132,8 @@ void Readers::deliver(ReaderThread& reader, Time now) {
   std::int32_t last = 0;
   for (const InboxCopy& copy : task.copies) {
     inboxes |= SharedSet::bit(copy.index);
-    bytes = (std::exchange(last, copy.index) == copy.index ? bytes : 0) + sizeof copy.header + copy.payload.size();
+    bytes = (std::exchange(last, copy.index) == copy.index ? bytes : 0) + sizeof copy.header +
+            copy.payload.size();
     if (bytes >= kMuchBytes) receives_until_[copy.index] = now + kStaysReceiverFor;
   }
   std::ranges::find(busy_, &reader, &Busy::reader)->inboxes = inboxes;
@@ -154,7 +157,12 @@ void Readers::hand_out_reads(Time now) {
     busy_.push_back({reader});
     reader->move_on_to(Stage::kReading);
   }
-  if (busy_.empty()) network_.end_deferrals();
+  const bool goes_on = is_sharing_ && !busy_.empty();
+  // A recovery, and the end of the job, need their words at once.
+  network_.hold_short_writes(goes_on && !segment_.agent().is_stopped() &&
+                             !segment_.agent().finalized.load() &&
+                             !segment_.machine().has_failed());
+  if (!goes_on) network_.end_deferrals();
 }
 
 std::optional<int> Readers::cpu_lent_by(std::int32_t index, Time now) const {
@@ -181,16 +189,6 @@ ReaderThread* Readers::find_free_reader(Time now) {
     reader->task().lender = index;
     return reader;
   }
-  if (XENV("X_SELF", 0) && busy_.empty()) {
-    for (std::int32_t index = 0; index < segment_.rank_count(); ++index) {
-      const std::optional<int> cpu = segment_.idle_cpu_of(index);
-      if (!cpu || cpu == own_cpu) continue;
-      const auto found = std::ranges::find(threads_, cpu, &ReaderThread::cpu);
-      ReaderThread* const reader = found != threads_.end() ? &*found : start_reader(cpu);
-      reader->task().lender = index;
-      return reader;
-    }
-  }
   return nullptr;
 }
 
@@ -210,10 +208,6 @@ std::optional<int> Readers::core_for_agent(Time now) const {
     if (!cpu || segment_.agent().has_reader[*cpu].load(std::memory_order_relaxed)) continue;
     if (cpu == own_cpu) return std::nullopt;
     better = cpu;
-  }
-  if (!better && XENV("X_OWNCORE", 0)) {
-    for (std::int32_t index = 0; index < segment_.rank_count(); ++index)
-      if (const auto cpu = segment_.idle_cpu_of(index); cpu && cpu != own_cpu) return cpu;
   }
   return better;
 }

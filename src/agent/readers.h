@@ -5,7 +5,6 @@
 // The Machine is still called by the agent's thread alone, and so is everything here.
 #pragma once
 
-#include <deque>
 #include <list>
 
 #include "agent/reader_thread.h"
@@ -23,7 +22,7 @@ class Readers {
   bool advance(Time now);
   // Whether advance() has something to do. If so, the agent must not sleep.
   bool has_news() const;
-  Time deadline() const { return held_until_; }
+  Time deadline() const;
 
   // A better core for the agent, if there are reads to share and its own is not idle.
   std::optional<int> core_for_agent(Time now) const;
@@ -35,7 +34,6 @@ class Readers {
   void finish(ReaderThread& reader);
   bool must_wait_for_room(std::size_t bytes, Time now);
   void deliver(ReaderThread& reader, Time now);
-  void send_held_writes(Time now);
   void show_copies() const;
   void hand_out_reads(Time now);
   ReaderThread* find_free_reader(Time now);
@@ -58,9 +56,9 @@ class Readers {
   std::vector<Time> receives_until_;  // by rank: it has just been given much
 
   Duration load_{};
-  Duration lost_{};
-  Time abstains_until_{};
-  Time holds_writes_since_ = kNever;
+  Duration lost_{};  // by readers, lately
+  Duration pause_{};
+  Time paused_until_{};
   Time weighed_at_{};
   bool is_sharing_ = false;
   Time held_until_ = kNever;

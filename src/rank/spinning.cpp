@@ -40,7 +40,7 @@ void spin_then_sleep(const Attachment& attachment, FunctionRef<bool()> has_news,
   thread_local os::WaitHistory history;
   thread_local LooseBinding binding(attachment.facts().bound_to);
   const bool lends_core = attachment.facts().cores == shm::CoreSupply::kForRanks ||
- attachment.facts().job.shape.nodes > 1;
+                          attachment.facts().job.shape.nodes > 1;
   binding.before_spin();
   for (SpinEnd end = SpinEnd::kHasHelped; end == SpinEnd::kHasHelped;) {
     os::Spin spin(history);

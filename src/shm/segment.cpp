@@ -136,9 +136,10 @@ bool Segment::has_copies_from_agent(const PacketRing& ring) const {
 
 bool Segment::is_damaged(const PacketRing& ring) const {
   return ring.is_damaged([&] {
-    return has_copies_from_agent(ring) || std::ranges::any_of(std::span(boards_, rank_count_), [&](const RankBoard& writer) {
-      return writer.writes_to.load() == number_of(ring);
-    });
+    return has_copies_from_agent(ring) ||
+           std::ranges::any_of(std::span(boards_, rank_count_), [&](const RankBoard& writer) {
+             return writer.writes_to.load() == number_of(ring);
+           });
   });
 }
 

@@ -127,7 +127,8 @@ struct AgentBoard {
 
   // Stored in every turn of the agent, for the ranks' watchdogs. Relaxed: it orders nothing.
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
-  std::atomic<Time> lease_end;  // likewise: when the ranks must be dead; zero without a lease
+  std::atomic<Time> lease_end;       // likewise: when the ranks must be dead; zero without a lease
+  std::atomic<Duration> round_trip;  // a hint, stored once: to the nearest machine, at the start
   SharedSet copies_into;  // the ranks in whose inboxes the agent's readers have cells to commit
   // By processor, a hint that one of those readers is awake. A rank that waits there should sleep.
   alignas(2 * kCacheLine) std::array<std::atomic<bool>, os::CpuSet::kCapacity> has_reader;
@@ -368,7 +369,8 @@ class Segment {
   // `core` is as in `agent_runs_on`. An agent that the network has woken still seems asleep until
   // it has its core, and in a stop the whole job waits for that.
   bool agent_may_wait_for(std::int32_t core) const {
-    return agent().has_reader[unsigned(core - 1) % os::CpuSet::kCapacity].load(std::memory_order_relaxed) ||
+    return agent().has_reader[unsigned(core - 1) % os::CpuSet::kCapacity].load(
+               std::memory_order_relaxed) ||
            (facts().cores == CoreSupply::kForRanks &&
             machine().agent_runs_on.load(std::memory_order_relaxed) == core &&
             (!machine().agent_asleep.load() || agent().is_stopped()));

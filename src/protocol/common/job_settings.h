@@ -32,7 +32,7 @@ enum class ReaderUse : std::uint8_t {
   // It gains nothing, and is off because a light read then waits for a thread to wake. Turn it on
   // to test the readers. See journal/reader-threads.md.
   kAlways,
-  // It spares the agent's threads, and is off because a collector then takes in less than half as
+  // It spares the agent's threads, and is off because a collector then takes in about half as
   // much. Turn it on to measure that. See journal/reader-threads.md.
   kOff,
 };

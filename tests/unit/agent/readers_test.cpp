@@ -15,7 +15,9 @@ using namespace std::chrono_literals;
 constexpr NodeId kNodes = 4;
 constexpr std::int32_t kRanksHere = 4;
 
-std::byte filling(const PacketHeader& header) { return std::byte(header.sequence * 7 + header.source); }
+std::byte filling(const PacketHeader& header) {
+  return std::byte(header.sequence * 7 + header.source);
+}
 std::size_t length_of(const PacketHeader& header) { return header.sequence * 7919U % 30'000; }
 
 class SharedReading : public testing::Test, LinkListener {

@@ -1,7 +1,6 @@
 #include "protocol/agent/flow/inbox_queues.h"
 
 #include "base/mark.h"
-#include "base/x.h"
 
 namespace sluice {
 namespace {
@@ -14,7 +13,6 @@ constexpr Duration kBusyAfter = std::chrono::milliseconds(10);
 bool InboxQueues::deliver(const PacketHeader& header, ConstBytes payload) {
   if (!queues_.contains(header.destination) && put_in_inbox(header, payload)) return true;
   SLUICE_MARK("flow: queued behind a full inbox");
-  x::t[x::kQueued] += payload.size();
   queues_[header.destination].charged.emplace_back(header, payload);
   return false;
 }

@@ -220,7 +220,9 @@ void LinkSet::on_bytes(ConnectionId id, ConstBytes bytes, Time now) {
   if (!connection) return;
   if (!is_established(*connection) && !parts_->handshaker.on_bytes(*connection, bytes, now)) return;
   if (bytes.empty()) return;
-  const auto read = [&](link::FrameReader& reader, auto on_frame) { return reader.read(bytes, on_frame); };
+  const auto read = [&](link::FrameReader& reader, auto on_frame) {
+    return reader.read(bytes, on_frame);
+  };
   parts_->links.touch(connection->link->peer()).on_bytes(read, now);
 }
 
@@ -238,7 +240,9 @@ void LinkSet::on_batch(ConnectionId id, link::FrameBatch& batch, Time now) {
     return;
   }
   if (batch.bytes() == 0) return void(batch.give_back(connection->session->reader, [](auto...) {}));
-  const auto read = [&](link::FrameReader& reader, auto on_frame) { return batch.give_back(reader, on_frame); };
+  const auto read = [&](link::FrameReader& reader, auto on_frame) {
+    return batch.give_back(reader, on_frame);
+  };
   parts_->links.touch(connection->link->peer()).on_bytes(read, now);
 }
 

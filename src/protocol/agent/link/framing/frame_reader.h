@@ -42,7 +42,9 @@ class FrameReader {
   void inherit(PartialFrame frame) { inherited_ = std::move(frame); }
 
   // For a FrameBatch. Meanwhile this reader seems to be between two frames.
-  bool can_lend() const { return !inherited_.buffer && (unfinished_.buffer || !unfinished_.filled); }
+  bool can_lend() const {
+    return !inherited_.buffer && (unfinished_.buffer || !unfinished_.filled);
+  }
   FrameReader lend();
   void take_back(FrameReader& lent);
 
