@@ -37,8 +37,14 @@ struct Process : Port {
   Process(RankId self, std::size_t pool_slots, std::size_t copy_slots, std::uint32_t origin)
       : pool(pool_slots * SlotArena::kFootprint),
         send_area(copy_slots * SlotArena::kFootprint),
-        endpoint({self, kRanks, RecoveryScope::kGlobal, pool, send_area, kLargestEager, origin,
-                  kTinySearch},
+        endpoint({.self = self,
+                  .ranks = kRanks,
+                  .pool = pool,
+                  .send_area = send_area,
+                  .max_payload = kLargestEager,
+                  .counter_origin = origin,
+                  .search = kTinySearch,
+                  .collector = {.least_senders = 1, .least_waiting_senders = 1}},
                  *this) {}
 
   std::optional<Bytes> reserve(RankId destination, std::size_t bytes) override {
@@ -84,7 +90,8 @@ class EndpointScript {
     const std::uint32_t origin = 0U - byte() % 4;
     for (RankId rank = 0; rank < kRanks; ++rank) {
       const std::size_t sizes = byte();
-      processes_.emplace_back(rank, 1 + sizes % 4, sizes / 4 % 4 * 3, origin);
+      const std::size_t scale = sizes >= 128 ? 4 : 1;  // with room for a collector's data
+      processes_.emplace_back(rank, scale * (1 + sizes % 4), scale * (sizes / 4 % 4 * 3), origin);
     }
   }
 
