@@ -24,6 +24,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [main-job-with-lanes](main-job-with-lanes.md) | every case of the main job against the release and four peers; targets met and missed |
 | [flood](flood.md) | what a flooded collector's core does, the figures after that profile, and what is left to the floor |
 | [flood-in-turns](flood-in-turns.md) | the floods and the bursts against the floor, phase by phase; sends to oneself, fewer acknowledgements, and a shape that is still slow |
+| [long-results](long-results.md) | how a collector gets long messages without a round trip each, and why a higher eager limit lost |
 | [collector-intake](collector-intake.md) | what limits the main job at scale, and which kinds of credit are still needed |
 | [reader-threads](reader-threads.md) | idle cores read, check and copy for an agent that hundreds of machines send to |
 | [quiet-recovery](quiet-recovery.md) | keeping credit out of a recovery's way, and timing it closely |
