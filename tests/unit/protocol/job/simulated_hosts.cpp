@@ -51,8 +51,9 @@ std::string Hosts::judge_the_end() const {
     if (fault.is_short()) calm_from = std::max(calm_from, fault.at + fault.length + seconds(10));
     grave += is_grave;
     victims += is_grave ? fault.victims : 0;
-    // That is a cut-off front, or a stop that the user has asked for.
-    if (is_grave && fault.first == 0 && fault.victims >= job_.machines) return "";
+    // SIGTERM to all machines is a stop that the user has asked for.
+    if (fault.kind == Kind::kShutdown && fault.first == 0 && fault.victims >= job_.machines)
+      return "";
   }
   if (grave == 0 && (!has_succeeded_ || attempts() > 1))
     return "a short fault was more than a delay";

@@ -142,6 +142,11 @@ TEST_P(SimulatedLaunch, SaysOnceThatASpareIsLost) {
             std::vector<std::string>{"a spare (host9) is lost; the job has 1 left"});
 }
 
+TEST(SimulatedJoin, AFaultThatHealsDuringTheSurveyCostsNoSoundMachineItsSeat) {
+  for (const unsigned seed : {89'642, 144'048})
+    EXPECT_EQ(Peers(Scenario::draw(Mode::kJoin, seed)).run(), "");
+}
+
 TEST(SimulatedFront, AsksForNoRerunWhileAnEarlierKeepersRanksMayRun) {
   for (unsigned seed = 0; seed < 10; ++seed) {
     EXPECT_EQ(Front({.machines = 3,
