@@ -712,6 +712,9 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | FK1 | In `test_procedures.py`, `test_across_sources.py` and `test_mpifort.py`, ten tests that let a copy pass for a procedure that waits, or whose pointer may have another target, now expect a refusal. The test of a wait for another request has lost its `open_bug` mark | **As strict.** An independent tester read them. The bodies are the same, each must be refused with its cause, and in the first two files the cure must give the right data. That legal calls are refused is [the new rule](fortran-kept-arguments.md), and an open bug. |
 | FK2 | The library's tests of a request on the end of a copied component, and of a persistent send of a transpose in a procedure, now run only as MPICH's binaries, and expect `mpifort` to refuse. The comparison with gfortran's object passes `fill` a constant in place of a scalar argument | **The first two are as strict:** the library has the same assertions, and what `mpifort` no longer builds must be refused. **The last was looser.** An independent tester added the old source again, whose object now has notes, and must have gfortran's instructions and relocations. |
 | EV1 | Tests that sent SIGTERM to one machine of a `--join` follow [the new rule](bugs/eviction-under-join-ends-the-job.md). Four in `test_signals.py` and `test_ending.py` and three scenarios of the audit still signal one, and demand the same checkpoints with 75 and the machine's name. Those in `test_who_asked.py`, `test_wrapped_signals.py` and `test_join_restarts.py` signal all | **As strict, but for one demand;** the old ones demanded the bug. With `--restarts`, after SIGTERM to all, ranks that end before `MPI_Finalize` no longer had to give their own code, an equal one from a watch, and no lost machine. An independent tester restored that as two expected failures of [a new open bug](bugs/stopped-join-names-a-lost-machine.md). |
+| CT1 | `a_rerun_waits_for_old_ranks_on_another_host` waited for every `.sluice*` folder to go while the rerun ran. It now waits for the sign to go, ends the rerun, and then demands that no folder is left | An independent tester: as strict. A front without restarts now [keeps a pulse](bugs/woken-rank-writes-into-a-rerun.md) while it runs. |
+| CT2 | `SimulatedLaunch` and `SimulatedPeers` are replaced by [one simulator](one-controller.md#the-simulator), with as many seeds and the same checks | An independent tester: stricter overall, but looser for a job of one machine that loses it. That has been mended since, and the mend is not reviewed. Its hosts have the fuse, so random faults no longer show the planted lease that is always renewed; a chosen scenario does. |
+| CT3 | `PulsesThatACutHasHeldUpDoNotPutOffTheRestart` and `AMachineThatIsBackAfterACutKeepsItsLease` expect the restart 11 s sooner, and their pulses come at second 17 and not 27 | Not yet reviewed. The author: [the lease is shorter](one-controller.md#the-shorter-lease), and second 27 is now after the restart. |
 
 ## Roots and sums
 

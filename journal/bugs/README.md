@@ -415,6 +415,13 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A woken machine replaces the report of a rerun](woken-machine-replaces-a-reruns-report.md) |  | fixed |
 | [A rank of a frozen machine woke and replaced a newer checkpoint](woken-rank-writes-beside-the-new-attempt.md) | K18 | fixed |
 | [Without `--restarts`, a frozen host woke and wrote into the rerun's file](woken-rank-writes-into-a-rerun.md) |  | fixed |
+| [Under `--join`, a lost first rack ended the job, and after three losses so did a cut of 7 s](lost-doors-are-called-in-turn.md) |  | fixed |
+| [A machine with a dead data card was seated again until the restarts were used up](dead-card-uses-up-the-restarts.md) |  | fixed |
+| [Nothing told of a lost spare](lost-spare-is-silent.md) |  | fixed |
+| [A host's shutdown was reported as a signal to `sluice run`](shutdown-blamed-on-sluice-run.md) |  | fixed |
+| [Hosts did not find a front that is behind NAT](front-behind-nat-is-not-found.md) |  | fixed |
+| [In two more cases a front exited with 75 while old ranks could run](exit-75-before-other-leases-end.md) |  | fixed |
+| [In an allocation, the next job could begin while a cancelled step's ranks were still dying](next-step-meets-cancelled-ranks.md) |  | fixed |
 | [Ranks on other hosts ran in another folder, if the working directory's path had a link](workdir-through-symlink.md) |  | fixed |
 | [Below a wrapper, the time limit was taken for a crash](wrapped-job-restarts-after-its-time-limit.md) |  | fixed |
 | [A program that was killed below a wrapper was not restarted](wrapped-rank-killed-is-not-restarted.md) |  | fixed |
