@@ -72,3 +72,10 @@ it reached 0.9 at 100 KiB, 0.7 at 1 MiB and 1.0 with mixed sizes. Eager results 
   Loans that end at the end of a message would cure that, and would let the data go straight into a posted receive.
 - A wildcard receive takes the oldest envelope even if a later one's data has come. So fetching waits for the slowest sender.
 - A job's first burst is always fetched, since nobody has been invited yet.
+- By rank, 100 KiB took 131 and 217 ms on a host at load 200, with 8% sent twice. Whether only the load did that is not known.
+- **An overflow in every step** was not worked on. `compare.py overflow` gave 0.77 of a huge pool on a host at load 100, where runs differed by half and two had too few recoveries to count.
+
+## Checks
+
+The simulator draws the limits for each rank, and 100,000 seeds passed with the first version. `endpoint_fuzzer` has collectors, and ran 600,000 inputs under ASan.
+With the role switched off, 7 of the 12 tests in `prefetcher_test.cpp` fail. Three of the others say who must not be invited, and two check truncation and a cancel.
