@@ -69,6 +69,7 @@ bool Runtime::ranks_spin() const {
   return parts_->attachment.facts().cores != shm::CoreSupply::kShort;
 }
 bool Runtime::reorders_grids() const { return parts_->attachment.facts().job.reorders_grids; }
+Duration Runtime::round_trip() const { return parts_->attachment.agent().round_trip.load(); }
 bool Runtime::has_failed() const { return parts_->engine.has_failed(); }
 Runtime::Moment Runtime::moment_without_news() const {
   return parts_->engine.moment_without_news();

@@ -39,6 +39,8 @@ class Runtime {
   // Whether this machine's ranks have cores of their own, and so spin before they sleep.
   bool ranks_spin() const;
   bool reorders_grids() const;
+  // To the nearest other machine. Zero until the agent has measured it, just after the start.
+  Duration round_trip() const;
 
   // After a job-fatal error the runtime never touches a request or a buffer again, so pending ones
   // may be destroyed, outside a Call too. The launcher prints the cause; ranks need not.
