@@ -27,7 +27,6 @@ class RankSide final : public RankConnections {
   Duration least_round_trip(ConnectionId) override { return {}; }
   void close(ConnectionId id) override;
   bool job_is_stopped() const override;
-  bool must_await_resume() override;
   void expect(const Outlook& outlook) override { outlook_ = outlook; }
 
   bool can_go_on() const { return outlook_.can_go_on; }
