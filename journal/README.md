@@ -149,6 +149,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [windows](windows.md) | one-sided communication on ordinary messages, its speed, and other people's tests |
 | [large-messages](large-messages.md) | one copy or two, and streaming between machines |
 | [connections](connections.md) | large messages from rank to rank; draining them; collectives that use them; a dial that came too early |
+| [one-socket-for-a-pair](one-socket-for-a-pair.md) | every packet of two neighbours on one duplex socket: built, no faster, and taken out; where the gap is |
 | [pushes](pushes.md) | halos without round trips, and why the tags keep them below the peers' speed |
 | [halos](halos.md) | what the caches cost large messages in a machine, streaming stores, and the floor at 1 MiB |
 | [halos against the floor](halos-against-the-floor.md) | where a step with halos of 48 KiB or 1 MiB goes, streaming for eager messages, and a copy that went byte by byte |
