@@ -700,7 +700,7 @@ The reviewer wrote neither the links nor these changes, and read every change to
 |---|---|---|
 | NR93 | `a_rerun_does_not_wait_behind_the_srun_of_a_killed_front` waits 45 s again (NR91) | **Restored.** The rerun [takes 39 s](bugs/slurm-rerun-waits-behind-orphaned-srun.md), nearly all of it timers. |
 | NR94 | The nine tests of NR92 stay beside few others. What a crowd did to them by chance is now [forced](steady-tests.md#a-cut-beside-a-starved-agent): three unit tests in virtual time, and an expected failure on real processes | **It was looser for cuts in one direction,** so an independent tester added those beside the short waits, in virtual time. **It is still looser** in that the workloads of the nine meet no forced wait. The test of a short cut and a wait that add up has never failed, and proves little. |
-| NR96 | The nine tests of NR92 run both beside few others, and in the crowd as expected failures of [the open bug](bugs/healed-cut-is-survived.md) (`tests/fault/test_crowded.py`) | Not yet reviewed. |
+| NR96 | The nine tests of NR92 run both beside few others, and in the crowd as expected failures of [the open bug](bugs/healed-cut-is-survived.md) (`tests/fault/test_crowded.py`) | **As strict, together with their runs beside few others.** An independent tester read them. The first form also excused any timeout, and a job that had failed and left a survivor untold; now only a job whose logs have no job-fatal error is excused. In the crowd alone they are looser than before NR92, since a job that outlives its fault passes whatever the cause. |
 | NR95 | `no_sender_starves` keeps its sleep (NR90), and [a test in virtual time](steady-tests.md#senders-that-had-not-run) has the old form: the same job and bound, with a collector that never slows down | **As strict, together with the test of real processes.** An independent tester read both: the same senders, order, pools and bound. The author saw it fail with two planted bugs, one of which only a fast collector shows. Starvation by an agent or a lane, under a fast collector, would escape both. |
 | SS1 | Two tests of `test_series.py` that let a step name a job now also play its task, and a new one has a script's step refused. The test of the only rank's death beside a slow agent has lost its `open_bug` mark | **As strict.** An independent tester read them: the assertions are the same, and the new test refuses what [the old rule](bugs/series-in-one-step-mixes.md) let pass. |
 
@@ -713,12 +713,12 @@ The reviewer wrote neither the links nor these changes, and read every change to
 | FK2 | The library's tests of a request on the end of a copied component, and of a persistent send of a transpose in a procedure, now run only as MPICH's binaries, and expect `mpifort` to refuse. The comparison with gfortran's object passes `fill` a constant in place of a scalar argument | **The first two are as strict:** the library has the same assertions, and what `mpifort` no longer builds must be refused. **The last was looser.** An independent tester added the old source again, whose object now has notes, and must have gfortran's instructions and relocations. |
 | EV1 | Tests that sent SIGTERM to one machine of a `--join` follow [the new rule](bugs/eviction-under-join-ends-the-job.md). Four in `test_signals.py` and `test_ending.py` and three scenarios of the audit still signal one, and demand the same checkpoints with 75 and the machine's name. Those in `test_who_asked.py`, `test_wrapped_signals.py` and `test_join_restarts.py` signal all | **As strict, but for one demand;** the old ones demanded the bug. With `--restarts`, after SIGTERM to all, ranks that end before `MPI_Finalize` no longer had to give their own code, an equal one from a watch, and no lost machine. An independent tester restored that as two expected failures of [a new open bug](bugs/stopped-join-names-a-lost-machine.md). |
 | CT1 | `a_rerun_waits_for_old_ranks_on_another_host` waited for every `.sluice*` folder to go while the rerun ran. It now waits for the sign to go, ends the rerun, and then demands that no folder is left | An independent tester: as strict. A front without restarts now [keeps a pulse](bugs/woken-rank-writes-into-a-rerun.md) while it runs. |
-| CT2 | `SimulatedLaunch` and `SimulatedPeers` are replaced by [one simulator](one-controller.md#the-simulator), with as many seeds and the same checks | An independent tester: stricter overall, but looser for a job of one machine that loses it. That has been mended since, and the mend is not reviewed. Its hosts have the fuse, so random faults no longer show the planted lease that is always renewed; a chosen scenario does. |
-| CT3 | `PulsesThatACutHasHeldUpDoNotPutOffTheRestart` and `AMachineThatIsBackAfterACutKeepsItsLease` expect the restart 11 s sooner, and their pulses come at second 17 and not 27 | Not yet reviewed. The author: [the lease is shorter](one-controller.md#the-shorter-lease), and second 27 is now after the restart. |
+| CT2 | `SimulatedLaunch` and `SimulatedPeers` are replaced by [one simulator](one-controller.md#the-simulator), with as many seeds and the same checks | **As strict now, by reading.** An independent tester found it stricter overall, but a job of one machine that loses it was no longer judged. The same reader has checked the mend: only a shutdown of all machines is excused. Its hosts have the fuse, so random faults no longer show the planted lease that is always renewed; a chosen scenario does. |
+| CT3 | `PulsesThatACutHasHeldUpDoNotPutOffTheRestart` and `AMachineThatIsBackAfterACutKeepsItsLease` expect the restart 11 s sooner, and their pulses come at second 17 and not 27 | **As strict.** An independent tester read them: both still demand an exact second, which follows from [the shorter lease](one-controller.md#the-shorter-lease), and the held-up pulses still come 8 s before the restart, where they came 9 s before. |
 
 ## Roots and sums
 
 | | Change | Review |
 |---|---|---|
-| RS1 | In `collective_leftovers.c`, `mixed-forms` no longer ends with a broadcast that only its root makes, and demands all three. `skipped-root`, whose ranks name different roots, keeps its checks and now demands the failure in `MPI_Finalize` | Not reviewed yet. Both programs break [the rule about roots](bugs/broadcast-from-two-roots-succeeds.md). |
-| RS2 | The bound of two messages for each rank and machine in a short allreduce is now an exact count, with one more for each pair of rows | Not reviewed yet. It allows more messages, which [the square tree](carriers.md#the-square-tree) spends on fewer crossings, and a new test demands those. |
+| RU1 | In `collective_leftovers.c`, `mixed-forms` no longer ends with a broadcast that only its root makes, and demands all three. `skipped-root`, whose ranks name different roots, keeps its checks and now demands the failure in `MPI_Finalize` | **As strict, for the new rule.** An independent tester read both. `mixed-forms` demands three broadcasts where it demanded two. `skipped-root` sees its checks through the line of `MPI_Finalize`, and no longer through exit code 0. Both old programs break [the rule about roots](bugs/broadcast-from-two-roots-succeeds.md). |
+| RU2 | The bound of two messages for each rank and machine in a short allreduce is now an exact count, with one more for each pair of rows | **Looser in number, and exact where it was a bound.** An independent tester read it: on 1,000 machines it allows 2,928 messages between them, where it allowed 2,004. The old bound described the old tree, and no promise; [the square tree](carriers.md#the-square-tree) spends them on fewer crossings. |
