@@ -49,6 +49,8 @@ it reached 0.9 at 100 KiB, 0.7 at 1 MiB and 1.0 with mixed sizes. Eager results 
 | the sender's copy | nothing here (29 against 29), since this job's sends do not block. It is for blocking senders, whose next result would wait. A unit test shows that, and nothing has timed it |
 | the reader threads | 29 against 51 ms at 100 KiB |
 
+As 4 nodes of 4 ranks on a busy host, a flood with a few long results took 13, 11 and 17 ms a step, against 33, 28 and 31 before. One of equal results took 13, 10 and 16, against 11, 11 and 13.
+
 ## Why it looks as it does
 
 - **The envelope comes last.** If it came first, a wildcard receive would match a message whose other half waits for the flow's next loan, and all other senders' data would pile up in the pool meanwhile. That was reasoned, and not built.
@@ -72,7 +74,9 @@ it reached 0.9 at 100 KiB, 0.7 at 1 MiB and 1.0 with mixed sizes. Eager results 
   Loans that end at the end of a message would cure that, and would let the data go straight into a posted receive.
 - A wildcard receive takes the oldest envelope even if a later one's data has come. So fetching waits for the slowest sender.
 - A job's first burst is always fetched, since nobody has been invited yet.
-- By rank, 100 KiB took 131 and 217 ms on a host at load 200, with 8% sent twice. Whether only the load did that is not known.
+- **By rank, 100 KiB is unsteady on a busy host:** 48 to 217 ms at loads of 80 to 200, with 2 to 11% sent twice, where wildcards took 38 to 47. The suspects are pushes on the connections that such a collector still dials.
+  Forbidding its dials gave 71, 136 and 66 ms against 143, 48 and 160, and as much waste, so that was not kept.
+- Pushes can still overtake a burst from a sender that has not been invited, as when fewer than four send.
 - **An overflow in every step** was not worked on. `compare.py overflow` gave 0.77 of a huge pool on a host at load 100, where runs differed by half and two had too few recoveries to count.
 
 ## Checks
