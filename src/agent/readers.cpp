@@ -38,6 +38,8 @@ Readers::Readers(const shm::Segment& segment, Network& network, SharedRanks& ran
       receives_until_(segment.rank_count()) {}
 
 bool Readers::advance(Time now) {
+  // Until then the agent's owner may be forking ranks, and a thread would be in its way.
+  if (!segment_.agent().started.load()) return false;
   weigh_load(now);
   if (busy_.empty() && !network_.has_deferred_read()) [[likely]]
     return false;

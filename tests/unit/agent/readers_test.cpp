@@ -46,6 +46,7 @@ class SharedReading : public testing::Test, LinkListener {
     for (NodeId node = 0; node < kNodes; ++node) hosts.emplace_back(*this, node);
     for (NodeId node = 1; node < kNodes; ++node) hosts[node].links.open(0, LinkWatch::kAlways);
     readers.emplace(segment, hosts[0].network, ranks, bell.get(), spare_cores);
+    segment.agent().started.store(true);
   }
 
   // Together they fit into the inbox.
@@ -83,9 +84,11 @@ class SharedReading : public testing::Test, LinkListener {
     }
   }
 
+  bool awaits_packets() const {
+    return std::ranges::any_of(hosts, [](const Host& host) { return host.received != host.sent; });
+  }
   void receive_all() {
-    const auto is_behind = [](const Host& host) { return host.received != host.sent; };
-    for (const Time give_up = os::now() + 60s; std::ranges::any_of(hosts, is_behind);) {
+    for (const Time give_up = os::now() + 60s; awaits_packets();) {
       ASSERT_NO_FATAL_FAILURE(turn());
       ASSERT_LT(os::now(), give_up);
     }
@@ -148,6 +151,13 @@ TEST_F(SharedReading, OnlyRanksThatWaitLendTheirCores) {
   EXPECT_GT(turns_with_copies, 0);
 }
 
+TEST_F(SharedReading, NoThreadWorksBeforeTheJobHasStarted) {
+  start(3);
+  segment.agent().started.store(false);
+  ASSERT_NO_FATAL_FAILURE(play_bursts(3));
+  EXPECT_EQ(turns_with_copies, 0);
+}
+
 TEST_F(SharedReading, AnyNumberMayStandWhereARankShowsItsCore) {
   start(0);
   for (const std::int32_t stray : {-1, INT32_MIN, INT32_MAX, os::CpuSet::kCapacity}) {
@@ -158,9 +168,11 @@ TEST_F(SharedReading, AnyNumberMayStandWhereARankShowsItsCore) {
 
 TEST_F(SharedReading, TheAgentMayEndWhileItsReadersWork) {
   start(3);
-  ASSERT_NO_FATAL_FAILURE(play_bursts(2));
-  send_burst();
-  while (!segment.has_copies_from_agent(inbox)) ASSERT_NO_FATAL_FAILURE(turn());
+  for (const Time give_up = os::now() + 60s; !segment.has_copies_from_agent(inbox);) {
+    if (!awaits_packets()) send_burst();
+    ASSERT_NO_FATAL_FAILURE(turn());
+    ASSERT_LT(os::now(), give_up);
+  }
   readers.reset();
   EXPECT_TRUE(std::ranges::none_of(segment.agent().has_reader, std::identity()));
 }
