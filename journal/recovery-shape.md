@@ -82,8 +82,30 @@ We weighed three drains without them, on paper:
 | each receiver lists its counts in its report, and parents cancel them | the reports of a subtree of 273 machines can outgrow a record, and each late packet costs updates up both trees |
 | the link's own acknowledgement counts | it can overtake a relay's word that it has passed a packet on late |
 
+## Leads from one busy host
+
+These are the storm as 500 nodes on 16 cores, with 15 to 56 recoveries in each run. **Other work shared those cores,** so the counts hold, but the times only say what to try on an idle host.
+The commit "Try switches that spare a recovery's packets" has the switches of the second and third rows.
+
+| | Median, ms | Writes of an agent | Its processor time, ms |
+|---|---|---|---|
+| as it is, in two runs | 62, 90 | 19.5, 19.9 | 0.94, 1.03 |
+| acknowledgements ride with data: 6.3 are left, of about 8.5 | 79 | 18.0 | 1.00 |
+| *an unsafe bound:* no drain, one tree, and no fast timer | 75 | 7.6 | 0.58 |
+| rooted at the overflow | 158 | 24.1 | 1.85 |
+| reports after 20 ms, 8 more for each level, and updates every 6 | 199 | 27.7 | 1.90 |
+| agents in `SCHED_BATCH` | 90 | 20.3 | 0.97 |
+| **agents in `SCHED_FIFO`** | **17,** and at most 32 | 11.4 | 0.43 |
+| that, with no drain and one tree | 10 | 4.2 | 0.18 |
+
+**Fewer packets did not help by themselves, because the recovery waits for stragglers.** Half of the machines had stopped after 9 ms and the last after 33; half had resumed 3 ms after the first, and the last 22 ms after it.
+Real-time agents ended that, and took 18 ms in the incast. But they also ran ahead of the other work, which flatters them, and the storm then had 56 recoveries in place of 17 to 25. They need a privilege, and [on real machines](fence.md#why-some-still-take-over-100-ms) they gained nothing and cost a fifth of each step.
+Ranks at nice 19, and agents at nice -20 only while stopped, were far slower, but at loads of 400 to 1,400 that shows nothing.
+
+**Next:** on an idle host, time agents with a higher priority where ranks outnumber cores, and what that costs the main job.
+
 ## A timer that slows down
 
-A stopped agent's timer fires every 4 ms, to prove freezes. When a crowded host stretched a storm's recoveries to seconds, 230 of an agent's 261 turns in each had nothing to read, and those took the cores from the machines that everybody was waiting for.
+A stopped agent's timer fires every 4 ms, to prove freezes. When a crowded host stretched a storm's recoveries to 0.7 s, 40 of an agent's 52 turns in each had nothing to read. We infer that those take cores from the machines that everybody is waiting for.
 The commit "Slow a stopped agent's timer down once the recovery is over its budget" stretches it after 100 ms, to a twenty-fifth of the stop's length and at most 50 ms. A stop of 2 s then has 105 ticks in place of 500, and a recovery within its budget is untouched.
 It passed 100,000 seeds and the fence's 30 tests. **It was taken out again,** since it lacks a timing of its gain and somebody else's try.
