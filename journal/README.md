@@ -37,6 +37,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [pausing-ranks](pausing-ranks.md) | resting the computing threads during a stop gains nothing; what each phase of a recovery waits for |
 | [third-thousand](third-thousand.md) | a third run on 1,000 machines that got only 400: recoveries, 32,768 ranks, a restart, and three peers on 48 machines |
 | [fourth-thousand](fourth-thousand.md) | what stops each target for recoveries on 1,000 machines; time slices and quicker reports, which gained nothing |
+| [recovery-shape](recovery-shape.md) | a recovery rooted at the overflow, in a model with real stalls; the fence's wait; where an agent's time goes |
 | [direct-links](direct-links.md) | which pairs of machines get a direct link, and when they lose it |
 | [routing-and-radix](routing-and-radix.md) | relays or direct links, the tree's radix, global or local recovery |
 | [status](status.md) | seeing into a job with silent machines, and proving a deadlock |
