@@ -465,7 +465,7 @@ std::optional<std::size_t> Network::write_as_rank(ConnectionId id,
   if (!sockets_[id].open || sockets_[id].ended) return std::nullopt;
   const std::size_t taken = write(id, pieces);
   Socket& peer = sockets_[sockets_[id].peer];
-  if (taken > 0 && peer.open && peer.dialled) {
+  if (taken > 0 && peer.open) {
     peer.arriving.back().stops_before = world_.recoveries.stops_of(peer.peer_node);
   }
   return taken;
