@@ -292,7 +292,7 @@ About 45 jobs at a time shared 28 cores. **Every recorded job kept every promise
 | N2 | A communicator's first four persistent collectives [run beside all others](../docs/collectives.md#bounds), started in any order. | 42,149 results of eight calls. Each rank started up to nine in an order of its own, among blocking and nonblocking ones | Kept |
 | N3 | A machine that was cut off [counts in a recovery's time](../docs/protocol.md#timing-a-recovery), even if it was also frozen, and is blamed. | 32 cuts of 3 s, of the collector's machine or another; 24 had a pause in them or at their end | Kept |
 | N4 | Under another launcher, a stopped agent ends once its ranks have been killed. | Once each under MPICH's `mpiexec` and Open MPI's `mpirun` | It had gone when the launcher returned |
-| N5 | A rank has [up to 52 connections](../docs/connections.md#opening), and does without those that it has no descriptors for. | Alltoalls of 30 and 54 ranks, with 64 to 1,024 open files allowed | All were right. At 64 the program was left none, as the changelog warns |
+| N5 | A rank has [up to 52 connections](../docs/large-messages.md#connections), and does without those that it has no descriptors for. | Alltoalls of 30 and 54 ranks, with 64 to 1,024 open files allowed | All were right. At 64 the program was left none, as the changelog warns |
 | N6 | A lane that is left to a rank that has gone away is only delay. | The tokens, halos and synchronous sends of the section above | No wake-up was lost. Where no rank was stopped, the slowest hop took 36 ms |
 | N7 | Short faults of different machines that overlap are only delay, unless they leave two machines [no contact for 20 s](../docs/limits.md#failure). | 16 jobs with three cuts while a rank computed | **Two failed** |
 

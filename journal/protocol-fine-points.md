@@ -200,7 +200,7 @@ some link of its route undrained in somebody's report, and a report stays true h
 **Lanes** are [drained with the links](../docs/lanes.md#during-a-recovery).
 
 **TCP connections between ranks** are drained: a machine lists its link to another as undrained while the data of
-[a large message](../docs/connections.md#during-a-recovery) is in flight to it. The recovery does not wait for bytes that
+[a large message](../docs/large-messages.md#during-a-recovery) is in flight to it. The recovery does not wait for bytes that
 stay in the sender's socket because the receiver is not reading. They belong to a receive that is already matched, and
 need no slot.
 

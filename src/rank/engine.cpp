@@ -43,17 +43,6 @@ bool can_stay_in_inbox(const PacketHeader& packet) {
           packet.message_bytes() > kMostHaloBytes);
 }
 
-// Where ranks share cores they sleep in their waits, and a socket takes two wake-ups for a message.
-BulkLimits bulk_limits_for(const shm::MachineFacts& facts) {
-  BulkLimits limits;
-  if (!facts.job.direct_packets) limits.packet_blocks = 0;
-  if (!facts.job.direct_packets || !facts.job.lanes || facts.job.shape.nodes == 1 ||
-      facts.cores == shm::CoreSupply::kShort) {
-    limits.turns_worth_a_dial = 0;
-  }
-  return limits;
-}
-
 }  // namespace
 
 Engine::Engine(const Attachment& attachment)
@@ -73,7 +62,6 @@ Engine::Engine(const Attachment& attachment)
                  .send_area = send_area_.bytes(),
                  .counter_origin = kCounterOrigin,
                  .connections = &connections_,
-                 .bulk = bulk_limits_for(attachment.facts()),
                  .rdma = {rdma_.get(), attachment.facts().rdma_key},
                  .bulletins = attachment.segment().bulletins(),
                  .on_out_of_memory = [this] { on_out_of_memory(); }},
@@ -265,7 +253,7 @@ void Engine::leave_call() {
     hand_over_tasks(can_overlap_ && absences_.next_may_be_long());
     connections_.prepare_to_leave();
     if (!is_at_rest() || (inbox_.has_packet() && !can_wait())) progress(can_wait);
-    connections_.leave_watch(tasks_.has_unfinished(), tasks_are_handed_over_);
+    connections_.leave_watch(tasks_.has_unfinished());
     port_.rendezvous().on_leave();
     if (tasks_.has_unfinished()) {
       const Time now = os::now();
@@ -448,7 +436,7 @@ void Engine::renew_hints() {
 // again.
 void Engine::idle(FunctionRef<int()> receives_missing) {
   const std::uint32_t progress_seen = progress_count_.load();
-  SocketConnections::Waiter waiter(connections_);
+  const SocketConnections::Waiter waiter(connections_);
   const bool awaits_rdma = rdma_ && rdma_->prepare_to_wait();
   // Peers are hurried under the mutex, so that comes between two spins, or in place of the sleep.
   Time hurry_by = port_.rendezvous().deadline();
@@ -486,23 +474,14 @@ void Engine::idle(FunctionRef<int()> receives_missing) {
   } else if (shares_core || is_background_thread) {
     sleep();
   } else {
-    // Each look at the lanes is a system call, which delays the next look at the sockets.
-    constexpr unsigned kLooksForEachAtLanes = 4;
-    unsigned looks = 0;
-    const auto help = [&] {
-      if (waiter.expects_news() && ++looks < kLooksForEachAtLanes) return false;
-      const bool has_helped = lanes.help();
-      if (!has_helped) looks = 0;
-      return has_helped;
-    };
-    spin_then_sleep(attachment_, has_news, help, sleep);
+    spin_then_sleep(
+        attachment_, has_news, [&] { return lanes.help(); }, sleep);
   }
   mutex().lock();
   if (must_hurry) port_.rendezvous().hurry(std::max(hurry_by, os::now()));
   if (progress_count_.load() == progress_seen) --unwoken_threads_;
   --idle_threads_;
   lanes.finish();
-  waiter.finish();
 }
 
 void Engine::publish_status() {

@@ -91,13 +91,9 @@ class Engine {
       absences_.on_return(os::now());
     port_.rendezvous().on_enter();
     port_.remote().on_enter();
-    connections_.on_enter();
   }
   void leave_call();
-  void allow_batch() {
-    port_.remote().allow_batch();
-    connections_.allow_batch();
-  }
+  void allow_batch() { port_.remote().allow_batch(); }
   // For the progress thread. It handles everything that has arrived, and sends what is due.
   void serve();
   // For the same thread, without the mutex. A program that has left tasks pending is expected back

@@ -24,6 +24,7 @@ class SharedPort final : public Port {
   std::optional<Bytes> reserve(RankId destination, std::size_t payload_bytes) override;
   void commit(const PacketHeader& header) override;
   void fill(RankId destination, ConstBytes data, Bytes payload) override;
+  void flush() override { remote_.flush(); }
   bool is_local(RankId rank) const override { return local_index(rank).has_value(); }
   bool is_closed(RankId destination) const override;
   void set_closed(bool closed) override;

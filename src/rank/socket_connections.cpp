@@ -11,14 +11,13 @@
 #include "base/check.h"
 #include "os/local_socket.h"
 #include "os/timer.h"
-#include "shm/tcp_state.h"
 
 namespace sluice {
 namespace {
 
 constexpr ConnectionId kTheLine = 0;
 constexpr ConnectionId kTheTimer = ~ConnectionId{0};
-constexpr std::size_t kMostPieces = 7;
+constexpr std::size_t kMostPieces = 4;
 // How long the program may stay away before the watcher takes over. If nobody waits for this rank,
 // what arrives is better left in the sockets. See journal/real-programs.md.
 constexpr Duration kAbsenceWhenAwaited = std::chrono::milliseconds(2);
@@ -128,19 +127,12 @@ void SocketConnections::arrange_watch() {
     put_off_watcher(kAbsenceWhenAwaited, now);
 }
 
-void SocketConnections::watch_from_now_on() {
-  arrange_watch();
-  watcher_->switch_on();
-}
-
 // By between half of `delay` and all of it, so that few calls have to set the timer.
 void SocketConnections::put_off_watcher(Duration delay, Time now) {
-  if (sleepers_.load() > 0) return watcher_->switch_on();
   const Duration left = watcher_is_off_until_ - now;
   if (left >= delay / 2 && left <= delay && !watcher_->is_on()) return;
   watcher_is_off_until_ = now + delay;
   watcher_->switch_off_for(delay);
-  if (sleepers_.load() > 0) watcher_->switch_on();  // one has just begun to sleep
 }
 
 void SocketConnections::take_events() {
@@ -200,7 +192,7 @@ bool SocketConnections::add(const RankConnection& connection, os::FileDescriptor
     return false;
   }
   socket.id = connection.id;
-  ++open_sockets_;
+  socket.receives_data = connection.is_dialer != 0;
   socket.is_readable = socket.is_writable = true;
   return true;
 }
@@ -214,10 +206,6 @@ SocketConnections::Socket& SocketConnections::socket_of(ConnectionId id) {
 std::optional<std::size_t> SocketConnections::read(ConnectionId id, std::span<const Bytes> pieces) {
   Socket& socket = socket_of(id);
   if (!socket.is_readable) return 0;
-  if (puts_off_reads_) {
-    is_stirred_ = has_put_off_a_read_ = true;
-    return 0;
-  }
   std::array<iovec, kMostPieces> vectors;
   msghdr message = message_of(pieces, vectors);
   const ssize_t bytes = recvmsg(socket.fd.get(), &message, MSG_DONTWAIT);
@@ -226,7 +214,7 @@ std::optional<std::size_t> SocketConnections::read(ConnectionId id, std::span<co
     on_emptied(socket);
     return 0;
   }
-  socket.owes_acknowledgement = true;
+  socket.owes_acknowledgement = socket.receives_data;
   ssize_t wanted = 0;
   for (const Bytes piece : pieces) wanted += std::ssize(piece);
   // The end of a connection is reported only once, perhaps together with its last bytes.
@@ -234,28 +222,12 @@ std::optional<std::size_t> SocketConnections::read(ConnectionId id, std::span<co
   return bytes;
 }
 
-void SocketConnections::on_emptied(Socket& socket) const {
+void SocketConnections::on_emptied(Socket& socket) {
   socket.is_readable = false;
-  if (socket.acknowledges_promptly || job_is_stopped()) acknowledge(socket);
-}
-
-// TCP would wait up to 40 ms for a reply to carry it, and a recovery or a full sender would wait
-// with it. But a segment of its own costs as much as a short message.
-void SocketConnections::acknowledge(Socket& socket) {
-  if (socket.is_readable || !std::exchange(socket.owes_acknowledgement, false)) return;
+  if (!std::exchange(socket.owes_acknowledgement, false)) return;
+  // TCP would wait up to 40 ms for a reply to carry it, and a recovery would wait with it.
   const int on = 1;
   setsockopt(socket.fd.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
-}
-
-void SocketConnections::acknowledge_promptly(ConnectionId id, bool is_wanted) {
-  Socket& socket = socket_of(id);
-  socket.acknowledges_promptly = is_wanted;
-  if (is_wanted) acknowledge(socket);
-}
-
-void SocketConnections::on_attention() {
-  skips_a_look_ = puts_off_reads_ = false;
-  if (is_usable_ && job_is_stopped()) std::ranges::for_each(sockets_, acknowledge);
 }
 
 std::optional<std::size_t> SocketConnections::write(ConnectionId id,
@@ -292,13 +264,16 @@ std::uint64_t SocketConnections::bytes_unacknowledged(ConnectionId id) {
   return bytes;
 }
 
-TcpState SocketConnections::tcp_state(ConnectionId id) {
-  return shm::tcp_state_of(socket_of(id).fd.get());
+Duration SocketConnections::least_round_trip(ConnectionId id) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket_of(id).fd.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+  // Until there has been a measurement, the least is the largest number there is.
+  return std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
 }
 
 void SocketConnections::expect(const Outlook& outlook) {
   outlook_ = is_usable_ ? outlook : Outlook{};
-  outlook_.can_go_on |= std::exchange(has_put_off_a_read_, false);
   wake_by(outlook_.wake_at);
 }
 
@@ -314,61 +289,21 @@ void SocketConnections::close(ConnectionId id) {
   // The agent's copy keeps the socket open, and so in the epoll set, until the agent has read this.
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, socket.fd.get(), nullptr);
   socket = {};
-  --open_sockets_;
   if (is_usable_) ask({.kind = shm::LineRequest::Kind::kRelease, .connection = id});
 }
 
 SocketConnections::Waiter::Waiter(SocketConnections& connections)
     : connections_(connections.is_usable_ ? &connections : nullptr),
-      spins_until_(connections.outlook_.spins_until),
-      awaits_them_(connections.outlook_.is_waiting),
-      expects_news_(connections.has_ended_last_wait_) {
-  if (!connections_ || awaits_them_ || !connections.is_lively_ ||
-      connections.open_sockets_ > polled_.size()) {
-    return;
-  }
-  for (const Socket& socket : connections.sockets_) {
-    if (polled_count_ == connections.open_sockets_) break;
-    if (socket.id != 0) polled_[polled_count_++] = {.fd = socket.fd.number(), .events = POLLIN};
-  }
-}
+      awaits_them_(connections.outlook_.is_waiting) {}
 
-// The line and the timer can wait for the end of a spin.
-bool SocketConnections::Waiter::has_news() {
-  if (spins_until_ != kNever && os::now() >= spins_until_) return true;
+bool SocketConnections::Waiter::has_news() const {
   if (!connections_ || (!awaits_them_ && connections_->watcher_->is_on())) return false;
-  if (polled_count_ > 0) return has_had_news_ = poll(polled_.data(), polled_count_, 0) > 0;
   pollfd events{.fd = connections_->epoll_.number(), .events = POLLIN};
-  return has_had_news_ = poll(&events, 1, 0) > 0;
+  return poll(&events, 1, 0) > 0;
 }
 
-void SocketConnections::Waiter::finish() {
-  if (!connections_) return;
-  connections_->has_ended_last_wait_ = has_had_news_;
-  if (!has_had_news_) return;
-  connections_->skips_a_look_ = false;
-  for (const pollfd& polled : std::span(polled_).first(polled_count_)) {
-    if (polled.revents != 0) connections_->on_polled(polled);
-  }
-}
-
-void SocketConnections::on_polled(const pollfd& polled) {
-  const auto socket = std::ranges::find_if(
-      sockets_, [&](const Socket& each) { return each.id != 0 && each.fd.number() == polled.fd; });
-  if (socket == sockets_.end()) return;  // another thread has closed it
-  socket->is_readable = is_stirred_ = skips_a_look_ = true;
-  socket->has_ended |= polled.revents != POLLIN;
-  last_event_ = os::now();
-}
-
-void SocketConnections::Waiter::before_sleep() {
-  if (!connections_) return;
-  if (!std::exchange(has_slept_, true)) ++connections_->sleepers_;
-  connections_->watcher_->switch_on();
-}
-
-SocketConnections::Waiter::~Waiter() {
-  if (has_slept_) --connections_->sleepers_;
+void SocketConnections::Waiter::before_sleep() const {
+  if (connections_) connections_->watcher_->switch_on();
 }
 
 }  // namespace sluice

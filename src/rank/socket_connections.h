@@ -1,4 +1,4 @@
-// A rank's TCP connections to ranks on other machines, for its packets and large messages. The
+// A rank's TCP connections to ranks on other machines, which carry the data of large messages. The
 // Endpoint decides what to read and write (protocol/common/rank_connections.h), and this class
 // makes the system calls.
 //
@@ -11,15 +11,12 @@
 // rank does without any from then on.
 #pragma once
 
-#include <poll.h>
-
 #include <array>
 #include <memory>
 
 #include "os/clock.h"
 #include "protocol/common/rank_connections.h"
 #include "rank/attachment.h"
-#include "rank/send_batches.h"
 #include "rank/socket_watcher.h"
 #include "shm/broker_line.h"
 
@@ -38,27 +35,13 @@ class SocketConnections final : public RankConnections {
   std::optional<std::size_t> read(ConnectionId id, std::span<const Bytes> pieces) override;
   std::optional<std::size_t> write(ConnectionId id, std::span<const ConstBytes> pieces) override;
   std::uint64_t bytes_unacknowledged(ConnectionId id) override;
-  void acknowledge_promptly(ConnectionId id, bool is_wanted) override;
-  TcpState tcp_state(ConnectionId id) override;
-  Duration least_round_trip(ConnectionId id) override { return tcp_state(id).least_round_trip; }
+  Duration least_round_trip(ConnectionId id) override;
   void close(ConnectionId id) override;
-  void on_packet_for(RankId peer) override { batches_.on_packet(peer); }
-  bool may_hold_packets() override {
-    return allows_batch_ && batches_.has_packets() && batches_.may_hold(os::now());
-  }
   bool peers_may_have_left() const override {
     return attachment_.board().phase.load() == shm::RankPhase::kFinalizing;
   }
   bool job_is_stopped() const override { return attachment_.agent().is_stopped(); }
-  bool must_await_resume() override { return attachment_.must_await_resume(); }
   void expect(const Outlook& outlook) override;
-
-  // As in RemotePath.
-  void allow_batch() { allows_batch_ = true; }
-  void on_enter() {
-    allows_batch_ = false;
-    if (batches_.is_away()) batches_.on_return(os::now());
-  }
 
   // Learns which sockets have become ready. It makes no system call while the watcher is on and
   // nothing is awaited, so small messages do not pay for connections that are idle.
@@ -67,27 +50,18 @@ class SocketConnections final : public RankConnections {
   }
   // What has arrived can stay in the sockets until the program waits. Reading it at the end of each
   // call would delay the sends that follow, and cost a copy for the receives that follow.
-  // A flood would also fill the pool, if each receive read more than it takes.
-  void prepare_to_leave() {
-    skips_a_look_ = !outlook_.next_send_needs_news;
-    puts_off_reads_ = skips_a_look_ && !outlook_.is_waiting;
-  }
+  void prepare_to_leave() { skips_a_look_ = !outlook_.next_send_needs_news; }
   // Packets from the inbox may have ended the wait, and a look costs as much as they did. But a
   // stream of them must not starve the connections.
   void on_packets() {
     constexpr unsigned kRoundsPerLook = 8;
-    if (++rounds_with_packets_ % kRoundsPerLook != 0 && !outlook_.is_waiting)
-      skips_a_look_ = !outlook_.next_send_needs_news;
+    if (++rounds_with_packets_ % kRoundsPerLook != 0 && !outlook_.is_waiting) prepare_to_leave();
   }
-  void on_attention();
+  void on_attention() { skips_a_look_ = false; }
   // The caller is about to return to the program. If a transfer can go on at once, the progress
   // thread takes it over, unless another call comes soon.
-  void leave_watch(bool has_tasks, bool tasks_are_handed_over) {
+  void leave_watch(bool has_tasks) {
     has_tasks_ = has_tasks;
-    puts_off_reads_ = false;
-    const bool is_in_row = std::exchange(allows_batch_, false) && batches_.has_packets();
-    is_in_row ? batches_.on_leave(os::now()) : batches_.end_row();
-    if (is_usable_ && tasks_are_handed_over) return watch_from_now_on();
     if (is_lively_ || outlook_.can_go_on) arrange_watch();
   }
   // For the progress thread, at the end of its turn.
@@ -103,24 +77,12 @@ class SocketConnections final : public RankConnections {
   class Waiter {
    public:
     explicit Waiter(SocketConnections& connections);
-    Waiter(const Waiter&) = delete;
-    ~Waiter();
-    bool has_news();  // for a thread that spins
-    // Whether the last wait ended at one of these sockets, as this one then may.
-    bool expects_news() const { return expects_news_; }
-    void finish();        // under the mutex again
-    void before_sleep();  // from then on a ready socket rings the rank's doorbell
+    bool has_news() const;      // for a thread that spins
+    void before_sleep() const;  // from then on a ready socket rings the rank's doorbell
 
    private:
     SocketConnections* connections_ = nullptr;  // null if they are not usable
-    Time spins_until_ = kNever;
     bool awaits_them_ = false;
-    bool has_slept_ = false;
-    bool expects_news_ = false;
-    bool has_had_news_ = false;
-    // Asking a few sockets themselves saves the trip through epoll once one is ready.
-    std::array<pollfd, 8> polled_;
-    std::size_t polled_count_ = 0;
   };
 
   int thread_count() const { return watcher_ && watcher_->is_running() ? 1 : 0; }
@@ -134,7 +96,7 @@ class SocketConnections final : public RankConnections {
     bool is_readable = false;
     bool is_writable = false;
     bool has_ended = false;
-    bool acknowledges_promptly = false;
+    bool receives_data = false;
     bool owes_acknowledgement = false;
   };
 
@@ -146,13 +108,10 @@ class SocketConnections final : public RankConnections {
     return outlook_.is_waiting || outlook_.can_go_on || outlook_.senders_wait || has_tasks_;
   }
   void arrange_watch();
-  void watch_from_now_on();
   void put_off_watcher(Duration delay, Time now);
   void wake_by(Time time);
   void take_events();
-  void on_polled(const pollfd& polled);
-  void on_emptied(Socket& socket) const;
-  static void acknowledge(Socket& socket);
+  static void on_emptied(Socket& socket);
   void abandon();
   bool ask(const shm::LineRequest& request);
   bool add(const RankConnection& connection, os::FileDescriptor fd);
@@ -178,13 +137,6 @@ class SocketConnections final : public RankConnections {
   std::unique_ptr<SocketWatcher> watcher_;
   Outlook outlook_;
   bool skips_a_look_ = false;
-  SendBatches batches_;
-  bool allows_batch_ = false;
-  bool has_ended_last_wait_ = false;
-  std::size_t open_sockets_ = 0;
-  bool puts_off_reads_ = false;
-  bool has_put_off_a_read_ = false;
-  std::atomic<int> sleepers_ = 0;  // threads that rely on the watcher
   unsigned rounds_with_packets_ = 0;
 };
 

@@ -380,9 +380,7 @@ LANES = {
         filtering(None, lanes="ip length > 500 drop"), goes_on, job=TINY
     ),
     "lanes-lost-last": last_words(
-        chatter(program="last-short-words", overflows=False, options=("--direct-packets", "off")),
-        ("lanes closed",),
-        lanes="drop",
+        chatter(program="last-short-words", overflows=False), ("lanes closed",), lanes="drop"
     ),
     "datagrams-blocked-one-way": on_paths(filtering(None, [1, 2], datagrams="drop"), goes_on),
     "datagrams-refused": on_paths(filtering(None, datagrams="reject"), goes_on),

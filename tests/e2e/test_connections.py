@@ -41,12 +41,12 @@ class Connections(JobTest):
         self.assert_all_direct("undisturbed")
 
     def test_connections_are_bounded_and_follow_the_traffic(self):
-        """Each rank hears 1 MiB from 27 peers, of which 26 fit, and later 1 + 16 MiB from
+        """Each rank hears 1 MiB from 28 peers, of which 26 fit, and later 1 + 16 MiB from
         another. The program counts all its sockets, so there must be no lanes among them."""
         self.enterContext(unittest.mock.patch.dict(os.environ, SLUICE_LANES="off"))
         through_agents, direct = self.carried("many-peers", ranks=30, nodes=30)
-        self.assertEqual(through_agents + direct, 30 * 44 * MIB)
-        self.assertLessEqual(through_agents, 30 * 28 * MIB)
+        self.assertEqual(through_agents + direct, 30 * 45 * MIB)
+        self.assertLessEqual(through_agents, 30 * 29 * MIB)
 
     def allow_races_on_descriptors(self):
         """Such a scene replaces the library's descriptors on purpose, while its watcher waits on one."""

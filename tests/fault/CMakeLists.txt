@@ -41,8 +41,6 @@ set_tests_properties(
   fault.lanes.OnTheNetwork.loss_duplication_reordering_corruption_and_resets
   PROPERTIES PROCESSORS ${whole_machine} LABELS whole_machine COST 0)
 sluice_job_tests(readers OnlyDelay 3)
-sluice_job_tests(conversations OnLoopback 2)
-sluice_job_tests(conversations OnTheNetwork 3)
 sluice_job_tests(large_messages OnlyDelay 2)
 sluice_job_tests(large_messages Pushed 2)
 sluice_job_tests(large_messages BehindAFirewall 2)
@@ -85,7 +83,6 @@ set_tests_properties(
   fault.large_messages.Fatal.cut_too_long
   fault.collectives.Fatal.cut_too_long
   fault.lanes.OnTheNetwork.a_cut_is_fatal_although_the_links_were_idle
-  fault.conversations.OnTheNetwork.a_cut_is_fatal_although_the_links_were_idle
   PROPERTIES PROCESSORS 6 LABELS whole_machine COST 0)
 sluice_job_tests(crowded Network 1)
 sluice_job_tests(crowded Congestion 1)

@@ -23,17 +23,8 @@ def needs_cores(ranks):
     return unittest.skipIf(CORES < ranks, "ranks that share cores have no lanes")
 
 
-def leave_small_messages_to_lanes(test):
-    """Ranks that answer each other would otherwise get a connection of their own."""
-    test.enterContext(unittest.mock.patch.dict(os.environ, SLUICE_DIRECT_PACKETS="off"))
-
-
 @needs_cores(2)
 class OnLoopback(JobTest):
-    def setUp(self):
-        super().setUp()
-        leave_small_messages_to_lanes(self)
-
     def test_a_sleeping_rank_is_woken_by_its_lane(self):
         """If it were not, a lane would be stuck and closed every few sums."""
         report = self.run_job("partners", "sleepers", ranks=2, nodes=2)
@@ -124,7 +115,8 @@ class OnLoopback(JobTest):
         self.assertIn("sluice: deadlock: ", job.stderr)
 
 
-class ThreeMachines(JobTest):
+@needs_cores(3)
+class OnTheNetwork(JobTest):
     MACHINES = 3
 
     def setUp(self):
@@ -158,13 +150,6 @@ class ThreeMachines(JobTest):
         self.assertEqual([each.wait(60) for each in self.launchers], [0] * self.MACHINES,
                          self.log()[-2000:])
         return json.loads((self.scratch / "report").read_text())
-
-
-@needs_cores(3)
-class OnTheNetwork(ThreeMachines):
-    def setUp(self):
-        super().setUp()
-        leave_small_messages_to_lanes(self)
 
     def test_a_calm_network_carries_nearly_every_sum(self):
         self.start("sums")
@@ -234,7 +219,6 @@ class OnTheNetwork(ThreeMachines):
 @needs_cores(RANKS)
 class UnderOverflow(NetworkTest):
     def test_every_fault_of_a_lane_at_peak_traffic(self):
-        leave_small_messages_to_lanes(self)
         job = self.busy_job("--step-ms", 1).advance(30)
         self.network.spoil_lanes_only()
         self.network.reorder(30)

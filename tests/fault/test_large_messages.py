@@ -152,9 +152,9 @@ class BehindAFirewall(JobTest):
         self.assertEqual(self.finish()["bulk_bytes"]["tcp"], 0)
         self.assertLess(float((self.scratch / "fastest").read_text()), 0.9)
 
-    def test_sluice_check_fails_if_the_ranks_cannot_connect(self):
+    def test_sluice_check_fails_if_only_one_direction_can_connect(self):
         self.network = Network(2, mtu=60_000)
-        self.network.drop_ranks_dials()
+        self.network.drop_ranks_dials_from(1)
         environment = {**os.environ, "SLUICE_SECRET": secrets.token_hex(16)}
         first, second = [
             subprocess.Popen([*self.network.on(machine), SLUICE, "check", "--node-id", str(machine),
@@ -172,8 +172,7 @@ class BehindAFirewall(JobTest):
 
     @needs_cores(2)
     def test_a_connection_that_is_forgotten_with_a_lane_is_closed_before_a_message_needs_it(self):
-        report = self.forget_connections("idle-with-lanes", SLUICE_DIRECT_PACKETS="off")
-        self.assertGreater(report["lanes_closed"], 0)
+        self.assertGreater(self.forget_connections("idle-with-lanes")["lanes_closed"], 0)
 
     def forget_connections(self, scene, **variables):
         self.network = Network(2, mtu=60_000)

@@ -1,4 +1,4 @@
-// Packets and large messages on connections, and the handshake that opens those.
+// Large messages on connections, and the handshake that opens those.
 //
 // An attacker without the keys changes, drops, repeats and delays bytes, and resets connections.
 // Every message must still arrive whole, and nobody may be accused. In some inputs a peer that has
@@ -8,7 +8,7 @@
 
 #include <list>
 
-#include "protocol/rank/bulk/connection.h"
+#include "protocol/rank/bulk/frames.h"
 #include "unit/protocol/agent/connection/broker_pair.h"
 #include "unit/protocol/rank/bulk/connected_pair.h"
 
@@ -84,7 +84,7 @@ class Game {
   void start_message() {
     if (++last_tag_ > 20) return;
     const RankId from = input_.ConsumeBool();
-    const std::size_t bytes = input_.ConsumeIntegralInRange(1, 500);
+    const std::size_t bytes = input_.ConsumeIntegralInRange(20, 500);
     auto& [out, send] = sends_.emplace_back(Pending<SendRequest>{contents(last_tag_, bytes)});
     send = {.destination = 1 - from,
             .tag = last_tag_,
@@ -109,17 +109,14 @@ class Game {
     };
     bulk::FrameWriter writer(pair_.ranks[liar],
                              {.id = pair_.connections.rbegin()->first, .sending_key = pipe.key});
-    const bulk::FrameHeader header{
-        .kind = bulk::FrameHeader::Kind{input_.ConsumeIntegralInRange<std::uint8_t>(0, 11)},
-        .id = input_.ConsumeIntegralInRange(0U, 4U),
-        .offset = number(),
-        .bytes = number(),
-        .packet_bytes_read = input_.ConsumeBool() ? 0 : static_cast<std::uint32_t>(number())};
-    Blob payload(input_.ConsumeBool() ? header.bytes % 200 : 0);
-    const NumberedPacket packet{input_.ConsumeIntegralInRange(0U, 8U),
-                                static_cast<std::uint32_t>(number()),
-                                {.source = liar}};
-    if (payload.size() >= sizeof packet) std::memcpy(payload.data(), &packet, sizeof packet);
+    bulk::FrameHeader header{bulk::FrameHeader::Kind{input_.ConsumeIntegralInRange(0U, 8U)},
+                             input_.ConsumeIntegralInRange(0U, 4U), number(), number()};
+    header.fetched[0] = input_.ConsumeIntegralInRange(0U, 4U);
+    header.push = {.message_bytes = number(),
+                   .tag = input_.ConsumeIntegralInRange(-1, 4),
+                   .sequence = input_.ConsumeIntegralInRange(0U, 4U),
+                   .generation = 1};
+    const Blob payload(input_.ConsumeBool() ? header.bytes % 200 : 0);
     writer.add(header, payload);
     writer.write();
   }

@@ -81,8 +81,6 @@ void choose_connections(Scenario& scenario, Random& random) {
   bulk.least_bytes = random.spread(1, scenario.max_payload);
   bulk.frame_bytes = random.spread(scenario.max_payload / 4, 4 * scenario.max_payload);
   bulk.bytes_worth_a_dial = random.percent(70) ? 0 : random.spread(1, 8 * scenario.max_payload);
-  bulk.turns_worth_a_dial = random.one_of({0, 1, 2, 4});
-  bulk.packet_blocks = random.percent(15) ? 0 : random.between(2, 12);
   if (random.percent(30)) bulk.most_connections = random.between(1, 3);
   bulk.push_window_bytes = random.percent(15) ? 0 : random.spread(1, 16) * bulk.frame_bytes;
   bulk.early_bytes = random.spread(bulk.frame_bytes / 2, 32 * bulk.frame_bytes);
@@ -95,7 +93,7 @@ void choose_connections(Scenario& scenario, Random& random) {
   bulk.timeout = random.spread(20us, 100ms);
   bulk.idle_lifetime = random.spread(20us, 10ms);
   bulk.early_lifetime = random.spread(20us, 100ms);
-  bulk.answer_delay = bulk.timeout / 20;
+  bulk.release_delay = bulk.timeout / 10;
   bulk.first_retry = bulk.longest_retry = random.spread(1us, 10ms);
 }
 

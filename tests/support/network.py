@@ -282,6 +282,17 @@ class Network:
         self._nft(f"add rule bridge faults forward meta l4proto tcp @ih,0,64 0x{magic.hex()} "
                   "counter name hits drop")
 
+    def drop_ranks_dials_from(self, machine):
+        """Its answers to other machines' dials begin the same way, so this notes who sent a SYN."""
+        own = f"ip saddr {address(machine)}"
+        self._nft(f"""table bridge faults {{
+            set dialling {{ type inet_service . inet_service; flags dynamic; }}
+            chain forward {{
+                {own} tcp flags & (syn | ack) == syn add @dialling {{ tcp sport . tcp dport }}
+                {own} tcp sport . tcp dport @dialling @ih,0,64 0x{b'sluiceR1'.hex()} drop
+            }}
+        }}""")
+
     def corrupt(self, per_mille, protocol="tcp"):
         """Overwrites payload bytes. A veth does not verify checksums, so TCP lets them through."""
         for offset in (0, 2, 8, 20, 40, 700):

@@ -131,7 +131,6 @@ Json describe(const JobTotals& totals, const Report& report) {
           {"libfabric_fallbacks", ranks.libfabric_fallbacks},
           {"bulk_connections_lost", ranks.least_connections_lost()},
           {"lane_packets", ranks.lane_packets},
-          {"connection_packets", ranks.connection_packets},
           {"lanes_closed", ranks.lanes_closed},
           {"pool_peak_bytes", ranks.pool_peak_bytes},
           {"send_copy_peak_bytes", ranks.send_copy_peak_bytes},

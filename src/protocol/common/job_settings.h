@@ -76,8 +76,7 @@ struct JobSettings {
   // to measure. It is not the default because a lost machine is then noticed as much later, or
   // never. Raise it for debugging. See journal/silence-limit.md.
   SilenceLimit silence_limit{};
-  bool lanes = true;           // ranks may move their machine's packets; see lane/lane_memory.h
-  bool direct_packets = true;  // they may use their pair's connection; see rank/base/routes.h
+  bool lanes = true;  // ranks may move their machine's packets; see lane/lane_memory.h
   // MPI_Cart_create honours `reorder`. In a grid of 16 x 16 x 16, a third fewer faces then cross
   // between machines of 8 ranks, and half as many with 128. It is off because many programs pass
   // `reorder` and yet go by their old ranks, and would silently compute something else. Turn it on

@@ -44,10 +44,8 @@ enum class PacketKind : std::uint8_t {
   kFlushAck,      // from the receiver: that was all, as of request `id`
   kLastFlush,     // from the sender: it is finalizing, and no new message will follow
   kLastFlushAck,  // from the receiver: so is it, and its receives need nothing more from the sender
-  // For no channel: the next packet by this way has number `sequence`. See rank/base/routes.h.
-  kReroute,
 };
-inline constexpr PacketKind kLastPacketKind = PacketKind::kReroute;
+inline constexpr PacketKind kLastPacketKind = PacketKind::kLastFlushAck;
 
 enum PacketFlag : std::uint8_t {
   kCollectiveLane = 1 << 0,

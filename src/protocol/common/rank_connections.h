@@ -5,13 +5,15 @@
 // give its two ranks the socket and a fresh key for each direction. What the ranks send on it is
 // their own affair. A connection is only an opportunity: it may be refused or lost at any time, it
 // is never evidence that a peer has failed, and its user must always be able to fall back on
-// the agents. A recovery drains both of its directions.
+// packets.
+//
+// Data is meant to flow from the rank that was called to the one that dialled. A recovery drains
+// only that direction, just as on the links it waits for packets and not for requests and credit.
 #pragma once
 
 #include <optional>
 
 #include "protocol/common/crypto/one_time_tags.h"
-#include "protocol/common/tail_watch.h"
 
 namespace sluice {
 
@@ -37,8 +39,7 @@ class RankConnections {
     bool is_waiting = false;    // the program is likely to be waiting for one of the connections
     bool senders_wait = false;  // the last message from some peer needed an answer, as the next may
     bool next_send_needs_news = false;  // it may find no room, unless the sockets are read first
-    Time wake_at = kNever;      // the rank is woken by then, as if a socket had become ready
-    Time spins_until = kNever;  // likewise, but only for a thread that is spinning anyway
+    Time wake_at = kNever;  // the rank is woken by then, as if a socket had become ready
   };
 
   virtual ~RankConnections() = default;
@@ -58,22 +59,12 @@ class RankConnections {
   virtual std::optional<std::size_t> write(ConnectionId id, std::span<const ConstBytes> pieces) = 0;
   // Of the bytes that write() has taken, those that the other machine has not confirmed.
   virtual std::uint64_t bytes_unacknowledged(ConnectionId id) = 0;
-  // Whether what is read must be acknowledged at once, and not with the next write.
-  virtual void acknowledge_promptly(ConnectionId /*id*/, bool /*is_wanted*/) {}
-  virtual TcpState tcp_state(ConnectionId /*id*/) { return {}; }
   // With no queue on the way.
   virtual Duration least_round_trip(ConnectionId id) = 0;
   // Also for one that was lost. Bytes that have yet to arrive are dropped.
   virtual void close(ConnectionId id) = 0;
 
-  // In a quick row of sends, packets may be held back to share a write. The rank then pumps again
-  // when the row ends, or as if it could go on.
-  virtual void on_packet_for(RankId /*peer*/) {}
-  virtual bool may_hold_packets() { return false; }
-
   virtual bool job_is_stopped() const = 0;
-  // The same, and if so the rank is woken at the resume.
-  virtual bool must_await_resume() { return job_is_stopped(); }
   // This rank has come so far in MPI_Finalize that the others may finish it.
   virtual bool peers_may_have_left() const { return false; }
   virtual void expect(const Outlook& outlook) = 0;

@@ -25,12 +25,7 @@ struct RankCounters {
   std::uint64_t bulk_connections_lost = 0;  // in the middle of a message, by its receiver
   std::uint64_t push_connections_lost = 0;  // by the sender, before a push was confirmed
   std::uint64_t lane_packets = 0;           // that this process has delivered from lanes
-  std::uint64_t connection_packets = 0;     // that have come straight from another rank's socket
   std::uint64_t lanes_closed = 0;           // counted by the agents at both ends
-
-  void count_bulk_packet(std::uint64_t bytes, bool came_on_connection) {
-    (came_on_connection ? bulk_bytes_by_tcp : bulk_bytes_by_agent) += bytes;
-  }
 
   void merge(const RankCounters& other) {
     messages_delivered += other.messages_delivered;
@@ -40,7 +35,6 @@ struct RankCounters {
     bytes_resent += other.bytes_resent;
     overflow_episodes += other.overflow_episodes;
     lane_packets += other.lane_packets;
-    connection_packets += other.connection_packets;
     lanes_closed += other.lanes_closed;
     held_ns = std::max(held_ns, other.held_ns);
     pool_peak_bytes = std::max(pool_peak_bytes, other.pool_peak_bytes);

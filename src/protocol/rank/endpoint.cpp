@@ -8,20 +8,18 @@
 
 namespace sluice {
 
-struct Endpoint::Parts final : BulkPath::Owner, Routes::Reader {
+struct Endpoint::Parts final : BulkPath::Owner {
   Parts(const EndpointConfig& config, Port& port)
       : self(config.self),
         ranks(config.ranks),
         on_out_of_memory(config.on_out_of_memory),
-        routes(config.self, config.ranks, config.counter_origin, port, *this),
-        channels(config, port, routes),
+        channels(config, port),
         sender(config, port, channels, paths),
         receiver(config, port, channels, paths) {
     paths.add(std::make_unique<MemoryPath>(port, *this));
     if (!config.connections) return;
-    auto tcp = std::make_unique<TcpPath>(config.self, config.bulk, config.max_payload, port,
-                                         *config.connections, routes, *this, path_counters);
-    routes.use(*tcp, config.bulk.turns_worth_a_dial);
+    auto tcp = std::make_unique<TcpPath>(config.bulk, config.max_payload, port, *config.connections,
+                                         *this, path_counters);
     if (!config.rdma.device) {
       if (config.bulk.push_window_bytes > 0) paths.push_on(*tcp);
       paths.add(std::move(tcp));
@@ -35,8 +33,17 @@ struct Endpoint::Parts final : BulkPath::Owner, Routes::Reader {
 
   void on_fetch_ended(ReceiveRequest& receive) override { receiver.on_fetch_ended(receive); }
   void on_path_opened(RankId peer) override { receiver.on_path_opened(peer); }
+  void on_path_closed() override { receiver.on_path_closed(); }
   SendRequest* find_exposed(RankId peer, std::uint32_t id) override {
     return sender.kept().find_exposed(peer, id);
+  }
+  void on_fetched(RankId peer, std::uint32_t id) override { sender.on_fetched(peer, id); }
+  Pusher::Admission on_pushed(const PushedEnvelope& pushed) override {
+    return receiver.on_pushed(pushed);
+  }
+  void announce_pushes(RankId peer) override { sender.announce_pushes(peer); }
+  void on_finished_by_sender(RankId peer, std::uint32_t id) override {
+    receiver.on_finished_by_sender(peer, id);
   }
   bool is_worth_a_dial() const override { return !receiver.role().takes_what_comes(); }
   bool is_kept(RankId peer, std::uint32_t id) override { return sender.kept().find(peer, id); }
@@ -75,12 +82,11 @@ struct Endpoint::Parts final : BulkPath::Owner, Routes::Reader {
       check_failed("there is memory for the state of messages", __FILE__, __LINE__);
     }
   }
-  void on_packet(const PacketHeader& header, ConstBytes payload) override;
+  void on_packet(const PacketHeader& header, ConstBytes payload);
 
   RankId self;
   std::int32_t ranks;
   std::function<void()> on_out_of_memory;
-  Routes routes;
   Channels channels;
   RankCounters path_counters;
   BulkPaths paths;
@@ -165,13 +171,11 @@ std::optional<ClaimedMessage> Endpoint::claim(const Pattern& pattern, WaitMode w
 }
 
 void Endpoint::on_packet(const PacketHeader& header, ConstBytes payload) {
-  require_of_peer(header.source >= 0 && header.source < parts_->ranks, "packet from no rank");
-  parts_->in_full([&] {
-    if (parts_->routes.admit(header)) parts_->on_packet(header, payload);
-  });
+  parts_->in_full([&] { parts_->on_packet(header, payload); });
 }
 
 void Endpoint::Parts::on_packet(const PacketHeader& header, ConstBytes payload) {
+  require_of_peer(header.source >= 0 && header.source < ranks, "packet from no rank");
   if (channels.is_time_to_retire())
     channels.retire_idle([&](Channel& idle) { sender.on_retiring(idle); });
   Channel& channel =
@@ -239,25 +243,20 @@ bool Endpoint::pump() {
 bool Endpoint::send_what_is_due() {
   Parts& parts = *parts_;
   const std::uint64_t sent_before = parts.channels.packets_sent();
-  bool progressed = parts.routes.receive();
-  progressed |= parts.receiver.plan();
+  bool progressed = parts.receiver.plan();
   progressed |= std::exchange(parts.has_sent_to_self, false);
   progressed |= parts.paths.advance();
-  progressed |= parts.routes.send_returned();
   parts.channels.with_output().serve([&](Channel& channel) {
     using enum Channels::OutputQueue::Sent;
     const std::uint64_t sent_before_turn = parts.channels.packets_sent();
     if (parts.receiver.emit(channel) && parts.sender.emit(channel)) return kAll;
     return parts.channels.packets_sent() == sent_before_turn ? kNothing : kSome;
   });
-  progressed |= parts.routes.flush();
   progressed |= parts.sender.kept().copy_waiting();
   return progressed || parts.channels.packets_sent() != sent_before;
 }
 
-bool Endpoint::has_output() const {
-  return !parts_->channels.with_output().empty() || parts_->routes.has_returned();
-}
+bool Endpoint::has_output() const { return !parts_->channels.with_output().empty(); }
 
 bool Endpoint::is_at_rest() const {
   return !has_output() && !parts_->has_sent_to_self && parts_->receiver.has_nothing_to_plan() &&
@@ -284,7 +283,6 @@ RankCounters Endpoint::counters() const {
   counters.send_copy_peak_bytes = parts_->sender.kept().peak_bytes();
   counters.merge(parts_->path_counters);
   counters.bytes_sent = parts_->bytes_sent;
-  counters.connection_packets = parts_->routes.packets_delivered();
   return counters;
 }
 

@@ -12,7 +12,6 @@
 #include <csignal>
 #include <filesystem>
 #include <functional>
-#include <utility>
 
 #include "program.h"
 
@@ -38,36 +37,14 @@ bool UsesLibfabric() {
   return choice && std::string_view(choice).starts_with("libfabric");
 }
 
-// The library has its connections in an epoll set, and its lanes in none.
-Sockets OpenConnections() {
-  const Sockets sockets = OpenTcpSockets();
-  Sockets connections;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fdinfo")) {
-    std::ifstream info(entry.path());
-    for (std::string line; std::getline(info, line);) {
-      if (!line.starts_with("tfd:")) continue;
-      const ino_t inode = std::stoull(line.substr(line.find("ino:") + 4), nullptr, 16);
-      if (sockets.contains(inode)) connections.insert(inode);
-    }
-  }
-  return connections;
-}
-
 // Until the connections are made, this message may travel in chunks. Later ones need not.
-void ConnectTheRing(std::size_t sockets = Size() == 2 ? 1 : 2) {
+void ConnectTheRing(std::size_t sockets = 2) {
   if (UsesLibfabric()) return;
   const Sockets before = OpenTcpSockets();
   MPI_Barrier(MPI_COMM_WORLD);
   Stream stream(7);
   PassRoundTheRing(stream, kWorthADial);
   AwaitTcpSockets(sockets, before);
-  // Two ranks share one. If both have dialled, the second is closed again.
-  const auto is_new = [&](ino_t each) { return !before.contains(each); };
-  for (int looks = 0; std::cmp_not_equal(std::ranges::count_if(OpenConnections(), is_new), sockets);
-       ++looks) {
-    EXPECT(looks < 3000);
-    Sleep(0.01);
-  }
 }
 
 // Blocks of 1,000 bytes, 24 apart.
@@ -171,19 +148,19 @@ void UndisturbedSteps() {
 // Everyone sends to everyone. Later only neighbours do, and must get connections although the
 // others have taken all the room.
 void MorePeersThanConnections() {
-  constexpr int kFull = 26, kMostSockets = 32;
+  constexpr int kMostSockets = 52;
   Stream stream(1);
-  for (int shift = Size() - 2, sockets = 2; shift > 1; --shift, sockets += 2) {
+  for (int shift = Size() - 1, sockets = 2; shift > 1; --shift, sockets += 2) {
     stream.StartSend((Rank() + shift) % Size(), kWorthADial);
     stream.Receive((Rank() + Size() - shift) % Size(), kWorthADial);
     stream.FinishSends();
-    if (sockets < kFull && !UsesLibfabric()) AwaitTcpSockets(sockets);
+    if (sockets < kMostSockets && !UsesLibfabric()) AwaitTcpSockets(sockets);
     MPI_Barrier(MPI_COMM_WORLD);
     EXPECT(OpenTcpSockets().size() <= kMostSockets);
   }
   Sleep(4);
   MPI_Barrier(MPI_COMM_WORLD);
-  EXPECT(OpenTcpSockets().size() < kFull);
+  EXPECT(OpenTcpSockets().size() < kMostSockets);
   ConnectTheRing();
   for (int step = 0; step < 4; ++step) PassRoundTheRing(stream, 4 << 20);
 }
@@ -231,7 +208,7 @@ void ChildrenGetNoSockets() {
   ConnectTheRing();
   Stream stream(1);
   PassRoundTheRing(stream);
-  EXPECT(OpenTcpSockets().size() == 1);
+  EXPECT(OpenTcpSockets().size() == 2);
   const pid_t child = fork();
   if (child == 0) _exit(!OpenTcpSockets().empty());
   int status = -1;
@@ -352,13 +329,28 @@ void AfterAnIdleTime() {
   PassRoundTheRing(stream);
 }
 
+// The library has its connections in an epoll set, and its lanes in none.
+Sockets OpenConnections() {
+  const Sockets sockets = OpenTcpSockets();
+  Sockets connections;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fdinfo")) {
+    std::ifstream info(entry.path());
+    for (std::string line; std::getline(info, line);) {
+      if (!line.starts_with("tfd:")) continue;
+      const ino_t inode = std::stoull(line.substr(line.find("ino:") + 4), nullptr, 16);
+      if (sockets.contains(inode)) connections.insert(inode);
+    }
+  }
+  return connections;
+}
+
 // The same, but the test takes an open lane away too, and another may open at any time.
 void AfterAnIdleTimeWithLanes() {
   Stream stream(1);
   const auto connect = [&] {
     MPI_Barrier(MPI_COMM_WORLD);
     PassRoundTheRing(stream, kWorthADial);
-    while (OpenConnections().size() != 1) Sleep(0.01);
+    while (OpenConnections().size() < 2) Sleep(0.01);
   };
   for (int has_lane = 0; !has_lane;) {
     has_lane = !OpenTcpSockets().empty();

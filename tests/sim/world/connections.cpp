@@ -1,7 +1,6 @@
 #include "world/connections.h"
 
 #include "engine/violation.h"
-#include "world/lossy_tcp.h"
 #include "world/world.h"
 
 namespace sluice::sim {
@@ -51,7 +50,10 @@ std::optional<std::size_t> RankSide::read(ConnectionId id, std::span<const Bytes
 
 std::optional<std::size_t> RankSide::write(ConnectionId id, std::span<const ConstBytes> pieces) {
   SIM_EXPECT(open_.contains(id), "rank {} wrote to connection {}, which it has closed", self_, id);
-  if (must_await_resume()) return 0;
+  if (job_is_stopped()) {
+    world_.ranks[self_].await(Rank::kStop);
+    return 0;
+  }
   world_.faults.on(Milestone::kPacket, host_of(world_, self_).node());
   return world_.network.write_as_rank(id, pieces);
 }
@@ -75,16 +77,7 @@ void RankSide::close_all() {
   while (!open_.empty()) close(*open_.begin());
 }
 
-TcpState RankSide::tcp_state(ConnectionId /*id*/) {
-  return tcp_state_on(world_.scenario.job.shape.node_of(self_), Time{} + world_.timeline.now());
-}
-
 bool RankSide::job_is_stopped() const { return host_of(world_, self_).is_stopped(); }
-
-bool RankSide::must_await_resume() {
-  if (job_is_stopped()) world_.ranks[self_].await(Rank::kStop);
-  return job_is_stopped();
-}
 
 bool AgentSide::can_connect(RankId rank) {
   return world_.ranks[rank].connections().is_listening() &&

@@ -24,11 +24,9 @@ class RankSide final : public RankConnections {
   std::optional<std::size_t> read(ConnectionId id, std::span<const Bytes> pieces) override;
   std::optional<std::size_t> write(ConnectionId id, std::span<const ConstBytes> pieces) override;
   std::uint64_t bytes_unacknowledged(ConnectionId id) override;
-  TcpState tcp_state(ConnectionId id) override;
   Duration least_round_trip(ConnectionId) override { return {}; }
   void close(ConnectionId id) override;
   bool job_is_stopped() const override;
-  bool must_await_resume() override;
   void expect(const Outlook& outlook) override { outlook_ = outlook; }
 
   bool can_go_on() const { return outlook_.can_go_on; }

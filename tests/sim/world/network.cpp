@@ -3,7 +3,6 @@
 #include "base/mark.h"
 #include "engine/violation.h"
 #include "protocol/agent/first_contacts.h"
-#include "world/lossy_tcp.h"
 #include "world/world.h"
 
 namespace sluice::sim {
@@ -51,9 +50,6 @@ class Network::Interface final : public Wire {
     network_.close(connection);
   }
   void fill_random(Bytes out) override { network_.random_.fill(out); }
-  TcpState tcp_state(ConnectionId /*connection*/) const override {
-    return tcp_state_on(node_, Time{} + network_.timeline_.now());
-  }
   std::optional<Duration> age_of_last_packet(ConnectionId connection) const override {
     return network_.age_of_last_packet(connection);
   }
@@ -465,7 +461,7 @@ std::optional<std::size_t> Network::write_as_rank(ConnectionId id,
   if (!sockets_[id].open || sockets_[id].ended) return std::nullopt;
   const std::size_t taken = write(id, pieces);
   Socket& peer = sockets_[sockets_[id].peer];
-  if (taken > 0 && peer.open) {
+  if (taken > 0 && peer.open && peer.dialled) {
     peer.arriving.back().stops_before = world_.recoveries.stops_of(peer.peer_node);
   }
   return taken;

@@ -318,10 +318,9 @@ void Rank::commit(const PacketHeader& header) {
     packet.header.urgency = Urgency::kNormal;
     unhurried_.push_back(header.destination);
   }
-  SIM_EXPECT(
-      is_local(header.destination) || !header.has(kRendezvous) || packet.payload.empty() ||
-          word_in(ConstBytes(packet.payload).first(sizeof TcpPath::kKey)) <= TcpPath::kPushedKey,
-      "P7: rank {} sent the address of a buffer to another machine", self_);
+  SIM_EXPECT(is_local(header.destination) || !header.has(kRendezvous) || packet.payload.empty() ||
+                 word_in(ConstBytes(packet.payload).first(sizeof TcpPath::kKey)) <= TcpPath::kKey,
+             "P7: rank {} sent the address of a buffer to another machine", self_);
   SIM_TRACE(world_.timeline, "rank {} sends {}", self_, describe_packet(packet));
   world_.paths.on_sent(packet);
   world_.faults.on(Milestone::kPacket, host_.node());

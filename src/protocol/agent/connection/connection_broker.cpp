@@ -223,7 +223,10 @@ void ConnectionBroker::begin_drain(Time now) {
   drain_began_ = now;
   draining_.clear();
   for (auto& [id, connection] : open_) {
-    sockets_.ask_to_read(connection.rank);
+    if (connection.is_dialer) {
+      sockets_.ask_to_read(connection.rank);
+      continue;
+    }
     draining_.push_back(id);
     // One that was stuck at the last recovery, and still is, is not waited for again.
     if (connection.bytes_unsent == 0) connection.unchanged_since = now;

@@ -1,4 +1,4 @@
-// Ranks that exchange much have TCP connections of their own (rank_connections.h). The
+// The data of large messages goes from rank to rank over TCP connections (rank_connections.h). The
 // ranks do not make those themselves: their agents do, and then hand the sockets over. There are
 // three reasons.
 //

@@ -33,6 +33,8 @@ class Port {
     // Not std::ranges::copy, which GCC 12 turns into a loop over bytes if its source is const.
     std::copy_n(data.data(), data.size(), payload.begin());
   }
+  // A port may gather packets until the rank waits or leaves its call. This sends them now.
+  virtual void flush() {}
 
   virtual bool is_local(RankId rank) const = 0;  // on this machine
   // Whether a rank on this machine is closed. False for others: their packets are trimmed later.

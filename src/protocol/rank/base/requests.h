@@ -23,6 +23,13 @@ class CompletionListener {
   virtual void on_completion() = 0;
 };
 
+// Which of its channel's transmissions a message was. A rejection hands numbers out again, so one
+// is sure to name this message only while the channel stays in the same generation.
+struct Transmission {
+  std::uint64_t sequence = 0;
+  std::uint64_t generation = 0;  // 0: never transmitted
+};
+
 // A message that its sender still keeps: inside its request, or at the head of its copy. A copy is
 // in the send area, or else in room that its request has lent, where the data follows the head.
 struct OutgoingMessage {
@@ -43,6 +50,7 @@ struct OutgoingMessage {
   std::uint32_t id = 0;
   std::uint64_t bytes = 0;
   std::uint64_t serial = 0;  // counts the rank's sends from 1, and names the message for good
+  Transmission transmission;
   Stamp stamp = 0;
   Place place = Place::kUnsent;
   bool rendezvous : 1 = false;
@@ -154,7 +162,7 @@ struct ReceiveRequest {
   std::uint32_t id = 0;
   std::uint64_t pulled_bytes = 0;
   std::uint64_t arrived_bytes = 0;
-  bool release_can_wait = false;  // its sender has only a copy to free
+  bool sender_was_told = false;  // by the path, that all has arrived; that news may yet be lost
 
   // Whether a path may write bytes straight to the buffer, and authenticate them there. A program
   // may look at a window at any time.

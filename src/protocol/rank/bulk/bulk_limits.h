@@ -1,4 +1,4 @@
-// The numbers behind the connections between ranks. Only tests depart from the defaults.
+// The numbers behind large messages on connections. Only tests depart from the defaults.
 #pragma once
 
 #include "protocol/common/rank_connections.h"
@@ -17,10 +17,6 @@ struct BulkLimits {
   Duration early_lifetime = std::chrono::seconds(30);
   // A peer must have sent this much in large messages to be worth a dial.
   std::uint64_t bytes_worth_a_dial = kMiB;
-  // So is one that has answered this rank's messages so many times. 0: only large messages count.
-  std::uint8_t turns_worth_a_dial = 16;
-  // The packets that a connection may keep, in blocks of about 64 KiB. 0: it carries none.
-  std::size_t packet_blocks = 8;
   std::size_t most_connections = kMostConnectionsEachWay;
   // A rank dials fewer until a connection has had a round trip as short as this. More would save
   // only copies, which are not the limit on a distant network, and their data would prolong a
@@ -36,9 +32,10 @@ struct BulkLimits {
   std::size_t least_flights_of_a_rank = 4;
   // A receive waits this long for each frame before it falls back on chunks.
   Duration timeout = std::chrono::seconds(1);
-  // How long the news that packets have been read may wait for a frame to ride on. If a connection
-  // falls silent, its packets are three times as late.
-  Duration answer_delay = std::chrono::milliseconds(50);
+  // How long a release may wait if the sender has been told on the connection. It is the delay that
+  // a send suffers if the connection falls silent at just that moment. A pushed envelope is
+  // announced within this time too.
+  Duration release_delay = std::chrono::milliseconds(100);
   // A rank with no room for another connection closes those that have been idle for this long.
   Duration idle_lifetime = std::chrono::seconds(2);
   // A peer that could not be reached is left alone for a time, which doubles with each failure.

@@ -26,19 +26,20 @@ namespace sluice {
 // calls on_fetch_ended(). Every pump calls advance().
 class BulkPath {
  public:
-  // The endpoint. Only fetch() and the steps of a pump may change it.
-  class Owner {
+  // The endpoint. Only fetch() and advance() may call it.
+  class Owner : public Pusher::Owner {
    public:
-    virtual ~Owner() = default;
     // Gives a receive back, whole or not. Its first `arrived_bytes` are authentic.
     virtual void on_fetch_ended(ReceiveRequest& receive) = 0;
     // Optional: the path would now take what it has declined from this peer. The chunks that are
     // still to come are broken off, and their messages are exposed and offered again.
     virtual void on_path_opened(RankId peer) = 0;
+    // A receive's `sender_was_told` lets its release wait. This says that the news may be lost.
+    virtual void on_path_closed() = 0;
     // The send to this peer whose envelope had this id, if it is still exposed.
     virtual SendRequest* find_exposed(RankId peer, std::uint32_t id) = 0;
-    // Whether the message to this peer is still kept, in its request or in a copy.
-    virtual bool is_kept(RankId peer, std::uint32_t id) = 0;
+    // Optional: the receiver has all of it. This may complete the send ahead of its release.
+    virtual void on_fetched(RankId peer, std::uint32_t id) = 0;
     // False for a rank that has too many senders to poll a connection to each.
     virtual bool is_worth_a_dial() const { return true; }
     // Sends a packet of the path's own on the channel of the header's destination and context.

@@ -37,24 +37,11 @@ void FlightLimit::share_among(std::size_t connections) {
   budget_ = written_ == 0 ? kFirstBudgetInLeastFlights * least_ : std::max(budget_, least_);
 }
 
-bool FlightLimit::needs_acknowledgement(std::size_t bytes, Time now) {
-  const auto exceeds_half_of = [&](std::uint64_t most) {
-    return 2 * (written_ - acknowledged_ + bytes) > most;
-  };
-  if (!exceeds_half_of(least_)) return is_acknowledged_promptly_ = false;
-  measure(now);
-  if (written_ == acknowledged_ && !was_just_held(now)) burst_began_ = written_;
-  return is_acknowledged_promptly_ = exceeds_half_of(limit());
-}
-
-bool FlightLimit::was_just_held(Time now) const {
-  return held_since_ != kNever && now - held_since_ < horizon();
-}
-
 std::size_t FlightLimit::allow(std::size_t wanted_bytes, Time now) {
-  if (is_acknowledged_promptly_) measure(now);
+  measure(now);
   const std::uint64_t in_flight = written_ - acknowledged_;
-  if (in_flight == 0 && !was_just_held(now)) burst_began_ = written_;
+  const bool was_just_held = held_since_ != kNever && now - held_since_ < horizon();
+  if (in_flight == 0 && !was_just_held) burst_began_ = written_;
   const std::uint64_t most = limit();
   const std::uint64_t room = most - std::min(most, in_flight);
   const std::uint64_t worth_a_write = std::min<std::uint64_t>(wanted_bytes, most / 4 + 1);
@@ -63,7 +50,6 @@ std::size_t FlightLimit::allow(std::size_t wanted_bytes, Time now) {
     return std::min<std::uint64_t>(wanted_bytes, room);
   }
   SLUICE_MARK("bulk: a write waited for acknowledgements");
-  is_acknowledged_promptly_ = true;
   held_since_ = std::min(held_since_, now);
   // While the budget grows, the connection is faster than it says.
   const Duration expected(budget_is_growing_ ? 0
@@ -75,7 +61,7 @@ std::size_t FlightLimit::allow(std::size_t wanted_bytes, Time now) {
 
 void FlightLimit::on_written(std::size_t bytes, Time now) {
   written_ += bytes;
-  if (!sample_ && bytes > 0 && is_acknowledged_promptly_) sample_ = {now, acknowledged_, written_};
+  if (!sample_ && bytes > 0) sample_ = {now, acknowledged_, written_};
 }
 
 void FlightLimit::measure(Time now) {

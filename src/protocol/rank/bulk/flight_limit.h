@@ -15,13 +15,10 @@ class FlightLimit {
  public:
   FlightLimit(const BulkLimits& limits, RankConnections& connections, ConnectionId id);
 
-  Duration round_trip() const { return round_trip_; }
   bool is_near() const { return round_trip_ <= limits_.near_round_trip; }
   // The rank now has this many connections, which must share what needs no measurement.
   void share_among(std::size_t connections);
 
-  // Whether the next write might be held up, if TCP delayed its acknowledgement of so many more.
-  bool needs_acknowledgement(std::size_t bytes, Time now);
   // How many of these bytes may be written now. If none, ask again at retry_at().
   std::size_t allow(std::size_t wanted_bytes, Time now);
   void on_written(std::size_t bytes, Time now);
@@ -37,7 +34,6 @@ class FlightLimit {
   };
 
   Duration horizon() const { return limits_.drain_time + 2 * round_trip_; }
-  bool was_just_held(Time now) const;
   void measure(Time now);
   std::uint64_t limit() const;
 
@@ -48,7 +44,6 @@ class FlightLimit {
   std::uint64_t least_;   // allowed whatever has been measured
   std::uint64_t budget_;  // the bytes that the connection delivers within horizon()
   bool budget_is_growing_ = true;
-  bool is_acknowledged_promptly_ = true;  // or else a measurement would show TCP's delay
   // These three are positions in the connection's stream of bytes.
   std::uint64_t written_ = 0;
   std::uint64_t acknowledged_ = 0;

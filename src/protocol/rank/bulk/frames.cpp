@@ -7,138 +7,86 @@
 #include "base/mark.h"
 
 namespace sluice::bulk {
-namespace {
 
-// What is read ahead where a payload with a place of its own may follow, since it is copied there.
-constexpr std::size_t kShortRead = 2 * kKiB;
-
-}  // namespace
-
-void FrameWriter::add(const FrameHeader& header, ConstBytes payload) {
-  SLUICE_CHECK(frames_ < kMostFrames && (payload.empty() || payload_count_ < kMostPayloads));
-  ++frames_;
-  const Bytes sealed = Bytes(own_).subspan(own_bytes_, kSealedHeaderBytes);
-  std::memcpy(sealed.data(), &header, sizeof header);
-  mac_.seal(sealed);
-  own_bytes_ += sealed.size();
-  total_bytes_ += sealed.size();
-  if (payload.empty()) return;
-  payloads_[payload_count_++] = {own_bytes_, payload};
-  const link::FrameTag tag = mac_.tag(payload);
-  std::memcpy(&own_[own_bytes_], tag.data(), tag.size());
-  own_bytes_ += tag.size();
-  total_bytes_ += payload.size() + tag.size();
+FrameHeader::Ids take_ids(std::vector<std::uint32_t>& ids) {
+  FrameHeader::Ids taken{};
+  const auto end = ids.begin() + std::min(std::ssize(ids), std::ssize(taken));
+  std::copy(ids.begin(), end, taken.begin());
+  ids.erase(ids.begin(), end);
+  return taken;
 }
 
-void FrameWriter::move_last_payload(Bytes room) {
-  Payload& last = payloads_.at(payload_count_ - 1);
-  if (last.bytes.data() == room.data()) return;
-  SLUICE_CHECK(last.bytes.size() <= room.size());
-  const std::size_t behind = own_bytes_ - last.after;
-  const std::size_t left =
-      std::min(unwritten_bytes() - std::min(unwritten_bytes(), behind), last.bytes.size());
-  const Bytes moved = room.first(last.bytes.size());
-  std::memcpy(moved.last(left).data(), last.bytes.last(left).data(), left);
-  last.bytes = moved;
+void FrameWriter::add(const FrameHeader& header, ConstBytes payload) {
+  SLUICE_CHECK(has_room());
+  const Bytes sealed = Bytes(headers_).subspan(header_bytes_, kSealedHeaderBytes);
+  std::memcpy(sealed.data(), &header, sizeof header);
+  mac_.seal(sealed);
+  header_bytes_ += sealed.size();
+  payload_ = payload;
+  if (!payload.empty()) payload_tag_ = mac_.tag(payload);
+}
+
+void FrameWriter::move_payload(Bytes room) {
+  if (payload_.empty() || payload_.data() == room.data()) return;
+  SLUICE_CHECK(payload_.size() <= room.size());
+  const std::size_t written =
+      std::min(written_bytes_ - std::min(written_bytes_, header_bytes_), payload_.size());
+  std::memcpy(room.data() + written, payload_.data() + written, payload_.size() - written);
+  payload_ = room.first(payload_.size());
 }
 
 std::optional<std::size_t> FrameWriter::write(std::size_t most_bytes) {
   if (is_idle() || most_bytes == 0) return 0;
-  std::array<ConstBytes, 2 * kMostPayloads + 1> pieces;
-  std::size_t count = 0;
+  std::array pieces{ConstBytes(headers_).first(header_bytes_), payload_,
+                    payload_.empty() ? ConstBytes() : ConstBytes(payload_tag_)};
   std::size_t skipped = written_bytes_;
-  const auto add_piece = [&](ConstBytes piece) {
+  for (ConstBytes& piece : pieces) {
     const std::size_t bytes = std::min(skipped, piece.size());
     piece = piece.subspan(bytes, std::min(piece.size() - bytes, most_bytes));
     skipped -= bytes;
     most_bytes -= piece.size();
-    if (!piece.empty()) pieces[count++] = piece;
-  };
-  std::size_t from = 0;
-  for (const Payload& payload : std::span(payloads_).first(payload_count_)) {
-    add_piece(ConstBytes(own_).first(payload.after).subspan(std::exchange(from, payload.after)));
-    add_piece(payload.bytes);
   }
-  add_piece(ConstBytes(own_).first(own_bytes_).subspan(from));
-  const std::optional<std::size_t> taken = connections_.write(id_, std::span(pieces).first(count));
+  const std::optional<std::size_t> taken = connections_.write(id_, pieces);
   written_bytes_ += taken.value_or(0);
-  if (written_bytes_ == total_bytes_) {
-    frames_ = own_bytes_ = payload_count_ = total_bytes_ = written_bytes_ = 0;
+  if (written_bytes_ == total_bytes()) {
+    written_bytes_ = header_bytes_ = 0;
+    payload_ = {};
   }
   return taken;
 }
-
-FrameReader::FrameReader(RankConnections& connections, const RankConnection& connection,
-                         std::size_t longest_buffered_payload)
-    : connections_(connections),
-      id_(connection.id),
-      mac_(connection.receiving_key, 0),
-      capacity_(longest_buffered_payload + 4 * kSealedHeaderBytes),
-      buffer_(std::make_unique_for_overwrite<std::byte[]>(capacity_)) {}
 
 void FrameReader::expect_payload(Bytes place) {
-  SLUICE_CHECK(place_.empty() && !place.empty());
-  place_ = place;
-  const ConstBytes at_hand = take(std::min(place.size(), unread().size()));
-  std::memcpy(place.data(), at_hand.data(), at_hand.size());
-  placed_bytes_ = at_hand.size();
-  reads_far_ = false;
-}
-
-void FrameReader::expect_buffered_payload(std::size_t bytes) {
-  SLUICE_CHECK(bytes > 0 && bytes + link::kTagBytes <= capacity_);
-  buffered_bytes_expected_ = bytes;
-  reads_far_ |= bytes > kShortRead / 2;
-}
-
-ConstBytes FrameReader::take(std::size_t bytes) {
-  const ConstBytes taken = unread().first(bytes);
-  begin_ += bytes;
-  return taken;
-}
-
-std::size_t FrameReader::bytes_needed_in_buffer() const {
-  const bool expects_payload = !place_.empty() || buffered_bytes_expected_ > 0;
-  return expects_payload ? buffered_bytes_expected_ + link::kTagBytes : kSealedHeaderBytes;
+  SLUICE_CHECK(payload_.empty() && !place.empty() && filled_ == link::kTagBytes);
+  payload_ = place;
+  payload_bytes_read_ = filled_ = 0;
 }
 
 FrameReader::Event FrameReader::next() {
-  while (unread().size() < bytes_needed_in_buffer()) {
-    const std::optional<std::size_t> bytes = read_more();
+  while (true) {
+    if (!payload_.empty() && filled_ >= link::kTagBytes) return check_payload();
+    if (filled_ == tag_and_header_.size()) return check_header();
+    const std::array pieces{payload_.subspan(payload_bytes_read_),
+                            Bytes(tag_and_header_).subspan(filled_)};
+    const std::optional<std::size_t> bytes = connections_.read(id_, pieces);
     if (!bytes) return Event::kLost;
     if (*bytes == 0) return Event::kNone;
+    const std::size_t of_payload = std::min(*bytes, pieces[0].size());
+    payload_bytes_read_ += of_payload;
+    filled_ += *bytes - of_payload;
   }
-  return place_.empty() && buffered_bytes_expected_ == 0 ? check_header() : check_payload();
-}
-
-std::optional<std::size_t> FrameReader::read_more() {
-  const std::size_t needed = bytes_needed_in_buffer();
-  if (begin_ > 0 && (unread().size() <= kShortRead || begin_ + needed > capacity_)) {
-    std::memmove(buffer_.get(), unread().data(), unread().size());
-    end_ -= std::exchange(begin_, 0);
-  }
-  const std::size_t ahead = reads_far_ ? capacity_ : needed + kShortRead;
-  const std::array pieces{place_.subspan(placed_bytes_),
-                          Bytes(buffer_.get() + end_, std::min(ahead, capacity_ - end_))};
-  const std::optional<std::size_t> bytes =
-      connections_.read(id_, std::span(pieces).last(pieces[0].empty() ? 1 : 2));
-  const std::size_t placed = std::min(bytes.value_or(0), pieces[0].size());
-  placed_bytes_ += placed;
-  end_ += bytes.value_or(0) - placed;
-  return bytes;
 }
 
 FrameReader::Event FrameReader::check_payload() {
-  buffered_payload_ = take(std::exchange(buffered_bytes_expected_, 0));
-  const ConstBytes payload = place_.empty() ? buffered_payload_ : std::exchange(place_, {});
-  placed_bytes_ = 0;
-  if (mac_.verify(payload, take(link::kTagBytes))) return Event::kPayload;
+  payload_bytes_read_ = 0;
+  const ConstBytes tag = ConstBytes(tag_and_header_).first(link::kTagBytes);
+  if (mac_.verify(std::exchange(payload_, {}), tag)) return Event::kPayload;
   SLUICE_MARK("bulk: a payload was damaged");
   return Event::kLost;
 }
 
 FrameReader::Event FrameReader::check_header() {
-  const ConstBytes sealed = take(kSealedHeaderBytes);
+  filled_ = link::kTagBytes;
+  const ConstBytes sealed = ConstBytes(tag_and_header_).last(kSealedHeaderBytes);
   if (!mac_.verify(sealed)) {
     SLUICE_MARK("bulk: a header was damaged");
     return Event::kLost;

@@ -1,88 +1,99 @@
-// The frames on a connection between two ranks. A frame is a FrameHeader and its tag, and then any
-// payload and its tag.
+// The frames on a connection that carries large messages. A frame is a FrameHeader and its tag,
+// and then any payload and its tag.
 //
-// A large message's data goes from the send's buffer to the socket, and from the socket into the
-// receive's buffer, with no copy in between. So a header has a tag of its own, which is checked
-// before the header may decide where any byte lands. The payload's tag follows the payload. Every
-// tag uses the next key of its direction's stream, so a part that is repeated, moved or follows a
-// missing one fails its check.
+// A payload goes from the send's buffer to the socket, and from the socket into the receive's
+// buffer, with no copy in between. So a header has a tag of its own, which is checked before the
+// header may decide where any byte lands. The payload's tag follows the payload. Every tag uses the
+// next key of its direction's stream, so a part that is repeated, moved or follows a missing one
+// fails its check.
 #pragma once
 
-#include <memory>
+#include <vector>
 
 #include "protocol/common/crypto/frame_mac.h"
+#include "protocol/common/envelope.h"
 #include "protocol/common/rank_connections.h"
 
 namespace sluice::bulk {
 
 struct FrameHeader {
-  enum class Kind : std::uint8_t {
-    kPackets = 1,   // followed by a row of NumberedPackets, of so many `bytes`
-    kAnswer,        // it carries only `packet_bytes_read`
-    kClearToSend,   // send `bytes` of message `id`, from `offset` on
-    kData,          // followed by those
-    kPush,          // followed by the first `bytes` of message `id`, which nobody has asked for
-    kRefusal,       // only a copy of message `id` is left, so pull it in chunks
-    kInvitation,    // packets and pushes are welcome, until the next trial
-    kTrialRequest,  // send a kTrial
-    kTrial,         // followed by `bytes` of filler
-    kFarewell,      // the writer closes this idle connection on purpose
+  enum class Kind : std::uint32_t {
+    kClearToSend = 1,  // receiver to sender: send `bytes` of the message, from `offset` on
+    kData,     // sender to receiver: followed by `bytes` of it, from `offset` on, and their tag
+    kFetched,  // receiver to sender: it carries only `fetched`
+    kTrial,  // receiver to sender: send `bytes` of filler. The answer has the same header, and them
+    kInvitation,  // receiver to sender: pushes are welcome, until the next trial
+    kPush,        // sender to receiver: an envelope, followed by the first `bytes` and their tag
+    kRefusal,     // sender to receiver: only a copy is left, so pull it in chunks
+    kFarewell,    // either way: the writer closes this idle connection on purpose
+  };
+  using Ids = std::array<std::uint32_t, 4>;  // filled up with zeros
+  struct Push {
+    std::uint64_t message_bytes = 0;
+    ContextId context = 0;
+    Tag tag = 0;
+    std::uint32_t sequence = 0;
+    std::uint32_t generation = 0;
+    Stamp stamp = 0;
+    std::uint32_t sender_waits = 0;  // it has made no copy
+
+    bool operator==(const Push&) const = default;
   };
 
-  Kind kind = Kind::kAnswer;
-  std::uint8_t sender_waits = 0;  // of a push: it has made no copy
-  // The writer is running short of room, for what it keeps or for what it has in flight.
-  std::uint8_t wants_answer = 0;
-  std::uint8_t wants_tcp_acknowledgement = 0;
+  Kind kind = Kind::kClearToSend;
   std::uint32_t id = 0;  // from the message's envelope
   std::uint64_t offset = 0;
   std::uint64_t bytes = 0;
-  // Both wrap. With the first, a clear-to-send that has crossed a push can be told.
-  std::uint32_t pushes_seen = 0;
-  std::uint32_t packet_bytes_read = 0;  // in every frame
+  std::uint64_t pushes_seen = 0;  // so that a clear-to-send that has crossed a push can be told
+  Ids fetched{};   // receipts: these messages have arrived whole at the frame's writer
+  Ids finished{};  // the writer no longer keeps these of its own, so they need no release
+  Push push{};
+
+  bool operator==(const FrameHeader&) const = default;
 };
-static_assert(sizeof(FrameHeader) == 32 && std::has_unique_object_representations_v<FrameHeader>);
+static_assert(sizeof(FrameHeader) == 96 && std::has_unique_object_representations_v<FrameHeader>);
+
+// Removes as many from the front as a header has room for.
+FrameHeader::Ids take_ids(std::vector<std::uint32_t>& ids);
 
 inline constexpr std::size_t kSealedHeaderBytes = sizeof(FrameHeader) + link::kTagBytes;
 
-// Gathers a few frames, which then leave in one write.
 class FrameWriter {
  public:
-  static constexpr std::size_t kMostFrames = 16;
-  static constexpr std::size_t kMostPayloads = 3;
-
   FrameWriter(RankConnections& connections, const RankConnection& connection)
       : connections_(connections), id_(connection.id), mac_(connection.sending_key, 0) {}
 
-  bool is_idle() const { return frames_ == 0; }
-  std::size_t unwritten_bytes() const { return total_bytes_ - written_bytes_; }
-  std::size_t frames() const { return frames_; }
+  bool is_idle() const { return total_bytes() == 0; }
+  std::size_t unwritten_bytes() const { return total_bytes() - written_bytes_; }
+  bool has_room() const { return payload_.empty() && header_bytes_ < headers_.size(); }
   // The payload must stay in place until the writer is idle, or is never used again.
   void add(const FrameHeader& header, ConstBytes payload = {});
-  // Copies what is left of the last payload to the same offset in `room`, and goes on from there.
-  void move_last_payload(Bytes room);
+  // Copies what is left of the payload to the same offset in `room`, and goes on from there.
+  void move_payload(Bytes room);
   // How many bytes the connection took, or nothing if it is lost.
   std::optional<std::size_t> write(std::size_t most_bytes = SIZE_MAX);
+  // Before a close, so that the other end does not report a fault.
+  void bid_farewell() {
+    if (!is_idle()) return;
+    add({FrameHeader::Kind::kFarewell});
+    write();
+  }
 
  private:
-  struct Payload {
-    std::size_t after = 0;  // so many bytes of headers and tags
-    ConstBytes bytes;
-  };
+  std::size_t total_bytes() const {
+    return header_bytes_ + (payload_.empty() ? 0 : payload_.size() + payload_tag_.size());
+  }
 
   RankConnections& connections_;
   ConnectionId id_;
   link::FrameMac mac_;
-  std::array<std::byte, kMostFrames * kSealedHeaderBytes + kMostPayloads * link::kTagBytes> own_{};
-  std::array<Payload, kMostPayloads> payloads_{};
-  std::size_t frames_ = 0;
-  std::size_t own_bytes_ = 0;
-  std::size_t payload_count_ = 0;
-  std::size_t total_bytes_ = 0;
+  std::array<std::byte, 16 * kSealedHeaderBytes> headers_{};
+  std::size_t header_bytes_ = 0;
+  ConstBytes payload_;
+  link::FrameTag payload_tag_{};
   std::size_t written_bytes_ = 0;
 };
 
-// It reads ahead into a buffer of its own, so that short frames take one system call together.
 class FrameReader {
  public:
   enum class Event : std::uint8_t {
@@ -92,22 +103,16 @@ class FrameReader {
     kLost,     // the connection has ended, or has carried something that is not authentic
   };
 
-  FrameReader(RankConnections& connections, const RankConnection& connection,
-              std::size_t longest_buffered_payload);
+  FrameReader(RankConnections& connections, const RankConnection& connection)
+      : connections_(connections), id_(connection.id), mac_(connection.receiving_key, 0) {}
 
   // Reads up to the next event. After kLost it must not be called again.
   Event next();
   const FrameHeader& header() const { return header_; }
-  // One of these follows a header that has a payload. Until kPayload, the place may hold anything.
+  // For a header that has a payload. Until kPayload, the place may hold anything.
   void expect_payload(Bytes place);
-  void expect_buffered_payload(std::size_t bytes);
-  ConstBytes buffered_payload() const { return buffered_payload_; }  // until the next next()
 
  private:
-  Bytes unread() const { return {buffer_.get() + begin_, end_ - begin_}; }
-  ConstBytes take(std::size_t bytes);
-  std::size_t bytes_needed_in_buffer() const;
-  std::optional<std::size_t> read_more();
   Event check_payload();
   Event check_header();
 
@@ -115,15 +120,11 @@ class FrameReader {
   ConnectionId id_;
   link::FrameMac mac_;
   FrameHeader header_;
-  std::size_t capacity_;
-  std::unique_ptr<std::byte[]> buffer_;
-  std::size_t begin_ = 0;
-  std::size_t end_ = 0;
-  bool reads_far_ = false;
-  Bytes place_;
-  std::size_t placed_bytes_ = 0;
-  std::size_t buffered_bytes_expected_ = 0;
-  ConstBytes buffered_payload_;
+  Bytes payload_;
+  std::size_t payload_bytes_read_ = 0;
+  // What lies between two payloads, so that one read can take it along with the first.
+  std::array<std::byte, link::kTagBytes + kSealedHeaderBytes> tag_and_header_{};
+  std::size_t filled_ = link::kTagBytes;
 };
 
 }  // namespace sluice::bulk

@@ -1,115 +1,270 @@
 #include "protocol/rank/bulk/tcp_sender.h"
 
 #include "base/mark.h"
+#include "protocol/rank/bulk/path_health.h"
 
 namespace sluice::bulk {
 
 using Kind = FrameHeader::Kind;
 
-std::size_t TcpSender::room_for(const SendRequest& send) {
-  // Or else pushes could starve what the receiver has asked for.
-  if (!may_push_ || (last_frame_was_push_ && owes_frames())) return 0;
-  forget_received();
-  const std::size_t bytes = std::min<std::uint64_t>(send.data.bytes, shared_.limits.frame_bytes);
-  return pushed_bytes_ + bytes <= shared_.limits.push_window_bytes ? bytes : 0;
+void TcpSender::on_call(const RankConnection& connection, Time now) {
+  // A peer dials again only when it has given up its last connection, whose reset may never come.
+  for (Outlet& outlet : outlets_) {
+    if (outlet.peer == connection.peer && outlet.id < connection.id) give_up(outlet);
+  }
+  outlets_.emplace_back(limits_, connections_, connection, now);
+  share_least_flights();
 }
 
-ConstBytes TcpSender::take_push(const SendRequest& send, FrameHeader& header) {
-  const ConstBytes payload = payload_of(send, 0, send.message.bytes);
-  pushed_.push_back({send.message.id, pushes_++, payload.size()});
-  pushed_bytes_ += payload.size();
-  last_frame_was_push_ = true;
-  header = {.kind = Kind::kPush,
-            .sender_waits = send.exposed_on != nullptr,
-            .wants_answer = window_is_filling(),
-            .id = send.message.id,
-            .bytes = payload.size()};
+// One near connection speaks for all, since the later ones are dialled through its queue.
+void TcpSender::share_least_flights() {
+  if (std::ranges::none_of(outlets_, &FlightLimit::is_near, &Outlet::flight)) return;
+  for (Outlet& outlet : outlets_) outlet.flight.share_among(outlets_.size());
+}
+
+TcpSender::Outlet* TcpSender::outlet_for_pushes(RankId peer) {
+  const auto found = std::ranges::find_if(outlets_, [&](const Outlet& outlet) {
+    return outlet.peer == peer && outlet.may_push && !outlet.is_given_up;
+  });
+  return found == outlets_.end() ? nullptr : &*found;
+}
+
+std::size_t TcpSender::room_for(const SendRequest& send) {
+  Outlet* const outlet = outlet_for_pushes(send.destination);
+  if (!outlet || !outlet->writer.is_idle() || connections_.job_is_stopped()) return 0;
+  // Or else pushes could starve what the receiver has asked for.
+  if (outlet->last_frame_was_push && outlet->owes_frames()) return 0;
+  forget_finished(*outlet);
+  const std::size_t bytes = std::min<std::uint64_t>(send.data.bytes, limits_.frame_bytes);
+  return outlet->pushed_bytes() + bytes <= limits_.push_window_bytes ? bytes : 0;
+}
+
+ConstBytes TcpSender::push(const SendRequest& send, const FrameHeader::Ids& receipts, Time now) {
+  Outlet& outlet = *outlet_for_pushes(send.destination);
+  const OutgoingMessage& message = send.message;
+  const ConstBytes payload = payload_of(outlet, send, 0, message.bytes);
+  outlet.writer.add({.kind = Kind::kPush,
+                     .id = message.id,
+                     .bytes = payload.size(),
+                     .fetched = receipts,
+                     .finished = take_ids(outlet.finished),
+                     .push = {.message_bytes = message.bytes,
+                              .context = message.context,
+                              .tag = message.tag,
+                              .sequence = on_wire(message.transmission.sequence),
+                              .generation = on_wire(message.transmission.generation),
+                              .stamp = message.stamp,
+                              .sender_waits = send.exposed_on != nullptr}},
+                    payload);
+  outlet.pushed.push_back(
+      {message.id, outlet.pushes++, payload.size(), now + limits_.release_delay});
+  outlet.last_used = now;
+  outlet.last_frame_was_push = true;
+  write(outlet, now);
+  if (!outlet.writer.is_idle()) {
+    SLUICE_MARK("push: the connection did not take all of it at once");
+    outlet.scratch.resize(limits_.frame_bytes);
+    outlet.writer.move_payload(outlet.scratch);
+  }
   return payload;
 }
 
-Bytes TcpSender::scratch() {
-  scratch_.resize(shared_.limits.frame_bytes);
-  return scratch_;
-}
-
-void TcpSender::forget_received() {
-  std::erase_if(pushed_, [&](const Pushed& each) {
-    if (shared_.owner.is_kept(peer_, each.id)) return false;
-    pushed_bytes_ -= each.bytes;
+void TcpSender::forget_finished(Outlet& outlet) {
+  std::erase_if(outlet.pushed, [&](const Pushed& each) {
+    if (owner_.is_kept(outlet.peer, each.id)) return false;
+    outlet.finished.push_back(each.id);
     return true;
   });
 }
 
-bool TcpSender::has_unreceived_push() {
-  forget_received();
-  return !pushed_.empty();
+void TcpSender::announce_overdue(Outlet& outlet, Time now) {
+  if (now < outlet.announce_at()) return;
+  forget_finished(outlet);
+  if (now < outlet.announce_at()) return;
+  for (Pushed& each : outlet.pushed) each.announce_at = kNever;
+  owner_.announce_pushes(outlet.peer);
 }
 
-bool TcpSender::on_clear_to_send(const FrameHeader& header) {
+void TcpSender::stop_serving(SendRequest& send) {
+  if (!send.serving.linked) return;
+  SLUICE_MARK("bulk: a send was taken off its connection");
+  const auto outlet = std::ranges::find_if(outlets_, [&](const Outlet& each) {
+    return each.pulled.find([&](const SendRequest& other) { return &other == &send; }) != nullptr;
+  });
+  SLUICE_CHECK(outlet != outlets_.end());
+  give_up(*outlet);
+}
+
+// Its writer may be in the middle of a buffer, so it is never used again.
+void TcpSender::give_up(Outlet& outlet) {
+  outlet.is_given_up = true;
+  while (!outlet.pulled.empty()) outlet.pulled.pop_front();
+}
+
+// The receiver cannot count a push that never reached it.
+bool TcpSender::has_lost_a_push(Outlet& outlet) {
+  forget_finished(outlet);
+  if (outlet.pushed.empty() || connections_.peers_may_have_left()) return false;
+  // A write can fail before the farewell has been read.
+  while (!outlet.has_read_all && !outlet.had_farewell &&
+         outlet.reader.next() == FrameReader::Event::kHeader) {
+    outlet.had_farewell = outlet.reader.header().kind == Kind::kFarewell;
+  }
+  return !outlet.had_farewell;
+}
+
+bool TcpSender::advance(Time now, RankConnections::Outlook& outlook) {
+  bool progressed = false;
+  for (Outlet& outlet : outlets_) {
+    const bool has_read = read_requests(outlet);
+    const bool has_written = write_frame(outlet, now);
+    if (has_read || has_written) outlet.last_used = now;
+    progressed |= has_read || has_written;
+    outlook.can_go_on |= has_written && (outlet.owes_frames() || !outlet.writer.is_idle());
+    outlook.next_send_needs_news |=
+        !outlet.writer.is_idle() || outlet.pushed_bytes() > limits_.push_window_bytes / 2;
+    outlook.is_waiting |= !outlet.is_given_up && !outlet.writer.is_idle();
+  }
+  for (auto outlet = outlets_.begin(); outlet != outlets_.end();) {
+    announce_overdue(*outlet, now);
+    // No farewell can be written during a stop, and a long one must not keep waking the rank.
+    constexpr Duration kRestInAStop = std::chrono::milliseconds(100);
+    if (now >= deadline_of(*outlet) && connections_.job_is_stopped())
+      outlet->last_used = now + kRestInAStop;
+    if (outlet->is_given_up || now >= deadline_of(*outlet)) {
+      if (!outlet->is_given_up) {
+        outlet->writer.bid_farewell();
+      } else if (has_lost_a_push(*outlet)) {
+        ++counters_.push_connections_lost;
+      }
+      owner_.announce_pushes(outlet->peer);
+      connections_.close(outlet->id);
+      outlet = outlets_.erase(outlet);
+      share_least_flights();
+    } else {
+      ++outlet;
+    }
+  }
+  return progressed;
+}
+
+Time TcpSender::deadline() const {
+  Time earliest = kNever;
+  for (const Outlet& outlet : outlets_) {
+    earliest =
+        std::min({earliest, deadline_of(outlet), outlet.flight.retry_at(), outlet.announce_at()});
+  }
+  return earliest;
+}
+
+Time TcpSender::deadline_of(const Outlet& outlet) const {
+  const bool is_in_the_way = outlet.pulled.empty() && outlets_.size() >= limits_.most_connections;
+  return is_in_the_way ? outlet.last_used + limits_.idle_lifetime : kNever;
+}
+
+bool TcpSender::read_requests(Outlet& outlet) {
+  bool has_read = false;
+  while (!outlet.is_given_up) {
+    const FrameReader::Event event = outlet.reader.next();
+    if (event == FrameReader::Event::kNone) break;
+    outlet.has_read_all = event != FrameReader::Event::kHeader;
+    event == FrameReader::Event::kHeader ? on_request(outlet, outlet.reader.header())
+                                         : give_up(outlet);
+    has_read = true;
+  }
+  return has_read;
+}
+
+void TcpSender::on_request(Outlet& outlet, const FrameHeader& header) {
+  switch (header.kind) {
+    case Kind::kClearToSend:
+      return on_clear_to_send(outlet, header);
+    case Kind::kFetched:
+      for (const std::uint32_t id : header.fetched) {
+        if (id != 0) owner_.on_fetched(outlet.peer, id);
+      }
+      return;
+    case Kind::kTrial:
+      outlet.trial_is_due = true;
+      outlet.may_push = false;
+      return;
+    case Kind::kInvitation:
+      outlet.may_push = true;
+      return;
+    case Kind::kFarewell:
+      outlet.had_farewell = true;
+      return give_up(outlet);
+    default:
+      throw ProtocolViolation("frame of an unknown kind");
+  }
+}
+
+void TcpSender::on_clear_to_send(Outlet& outlet, const FrameHeader& header) {
   std::uint64_t offset = header.offset;
-  const auto pushed = std::ranges::find(pushed_, header.id, &Pushed::id);
-  if (pushed != pushed_.end() &&
-      static_cast<std::int32_t>(pushed->number - header.pushes_seen) >= 0) {
+  const auto pushed = std::ranges::find(outlet.pushed, header.id, &Pushed::id);
+  if (pushed != outlet.pushed.end() && pushed->number >= header.pushes_seen) {
     SLUICE_MARK("push: it crossed a clear-to-send");
     offset = std::max<std::uint64_t>(offset, pushed->bytes);
-    if (offset - header.offset >= header.bytes) return true;
+    if (offset - header.offset >= header.bytes) return;
   }
-  SendRequest* send = shared_.owner.find_exposed(peer_, header.id);
+  SendRequest* send = owner_.find_exposed(outlet.peer, header.id);
   if (!send) {
     // If it is not kept, its receiver has had it in some other way since it asked.
-    if (shared_.owner.is_kept(peer_, header.id)) refusals_due_.push_back(header.id);
-    return true;
+    if (owner_.is_kept(outlet.peer, header.id)) outlet.refusals_due.push_back(header.id);
+    return;
   }
   require_of_peer(header.offset < send->data.bytes && header.bytes > 0 &&
                       header.bytes <= send->data.bytes - header.offset,
                   "clear-to-send beyond the end of a message");
-  if (send->serving.linked) return false;
+  stop_serving(*send);
+  if (outlet.is_given_up) return;
   send->streamed_bytes = offset;
   send->pulled_bytes = header.offset + header.bytes;
-  pulled_.push_back(*send);
-  return true;
+  outlet.pulled.push_back(*send);
 }
 
-ConstBytes TcpSender::take_frame(FrameHeader& header) {
-  last_frame_was_push_ = false;
-  if (!refusals_due_.empty()) {
-    header = {.kind = Kind::kRefusal, .id = refusals_due_.back()};
-    refusals_due_.pop_back();
-    return {};
+bool TcpSender::write_frame(Outlet& outlet, Time now) {
+  if (outlet.is_given_up || (!outlet.owes_frames() && outlet.writer.is_idle())) return false;
+  if (outlet.writer.is_idle()) start_frame(outlet);
+  const bool has_written = write(outlet, now);
+  const SendRequest* send = outlet.pulled.front();
+  if (send && outlet.writer.is_idle() && send->streamed_bytes == send->pulled_bytes) {
+    outlet.pulled.pop_front();
   }
-  if (std::exchange(trial_is_due_, false)) {
-    const ConstBytes filler = trial_filler(shared_.limits.frame_bytes);
-    header = {.kind = Kind::kTrial, .bytes = filler.size()};
-    return filler;
+  return has_written;
+}
+
+// True if anything happened.
+bool TcpSender::write(Outlet& outlet, Time now) {
+  const std::optional<std::size_t> written =
+      outlet.writer.write(outlet.flight.allow(outlet.writer.unwritten_bytes(), now));
+  written ? outlet.flight.on_written(*written, now) : give_up(outlet);
+  return written != 0;
+}
+
+void TcpSender::start_frame(Outlet& outlet) const {
+  outlet.last_frame_was_push = false;
+  if (!outlet.refusals_due.empty()) {
+    outlet.writer.add({Kind::kRefusal, outlet.refusals_due.back()});
+    return outlet.refusals_due.pop_back();
   }
-  SendRequest& send = *pulled_.front();
-  const ConstBytes payload = payload_of(send, send.streamed_bytes, send.pulled_bytes);
-  header = {.kind = Kind::kData,
-            .id = send.message.id,
-            .offset = send.streamed_bytes,
-            .bytes = payload.size()};
+  if (std::exchange(outlet.trial_is_due, false)) {
+    const ConstBytes filler = trial_filler(limits_.frame_bytes);
+    return outlet.writer.add({.kind = Kind::kTrial, .bytes = filler.size()}, filler);
+  }
+  SendRequest& send = *outlet.pulled.front();
+  const ConstBytes payload = payload_of(outlet, send, send.streamed_bytes, send.pulled_bytes);
+  outlet.writer.add({Kind::kData, send.message.id, send.streamed_bytes, payload.size()}, payload);
   send.streamed_bytes += payload.size();
-  return payload;
-}
-
-void TcpSender::on_all_written() {
-  const SendRequest* send = pulled_.front();
-  if (send && send->streamed_bytes == send->pulled_bytes) pulled_.pop_front();
-}
-
-bool TcpSender::is_serving(const SendRequest& send) const {
-  return pulled_.find([&](const SendRequest& each) { return &each == &send; }) != nullptr;
-}
-
-void TcpSender::stop_serving_all() {
-  while (!pulled_.empty()) pulled_.pop_front();
 }
 
 // As much of that part of the message as fits a frame.
-ConstBytes TcpSender::payload_of(const SendRequest& send, std::uint64_t offset, std::uint64_t end) {
-  const std::size_t bytes = std::min<std::uint64_t>(end - offset, shared_.limits.frame_bytes);
+ConstBytes TcpSender::payload_of(Outlet& outlet, const SendRequest& send, std::uint64_t offset,
+                                 std::uint64_t end) const {
+  const std::size_t bytes = std::min<std::uint64_t>(end - offset, limits_.frame_bytes);
   if (!send.data.layout) return {send.data.base + offset, bytes};
-  const Bytes packed = scratch().first(bytes);
+  outlet.scratch.resize(limits_.frame_bytes);
+  const Bytes packed = Bytes(outlet.scratch).first(bytes);
   send.data.read(offset, packed);
   return packed;
 }

@@ -5,7 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "protocol/rank/base/routes.h"
+#include "protocol/rank/base/port.h"
 #include "protocol/rank/channel/endpoint_config.h"
 #include "protocol/rank/channel/inbound.h"
 #include "protocol/rank/channel/outbound.h"
@@ -46,12 +46,11 @@ struct Channel {
 // The path to a peer may be full just when a packet is due, and a queue of such packets would have
 // no bound. So a packet that is due is only noted in its channel's state, and the channel is listed
 // with note_output(). Endpoint::pump() later has the Receiver and the Sender build the packets of
-// each listed channel, and send() writes them straight into the memory of their route.
+// each listed channel, and send() writes them straight into the port's memory.
 class Channels {
  public:
-  Channels(const EndpointConfig& config, Port& port, Routes& routes)
+  Channels(const EndpointConfig& config, Port& port)
       : port_(port),
-        routes_(routes),
         self_(config.self),
         counter_origin_(config.counter_origin),
         retires_beyond_(config.channels_never_retired),
@@ -94,10 +93,10 @@ class Channels {
     header.destination = channel.peer;
     header.ack = channel.in.acks.next_expected();
     if (channel.lane == Lane::kCollective) header.flags |= kCollectiveLane;
-    const std::optional<Bytes> payload = routes_.reserve(header, payload_bytes);
+    const std::optional<Bytes> payload = port_.reserve(channel.peer, payload_bytes);
     if (!payload) return false;
     fill(*payload);
-    routes_.commit(header);
+    port_.commit(header);
     channel.in.acks.note_packet_sent(header.urgency);
     ++packets_sent_;
     return true;
@@ -120,7 +119,6 @@ class Channels {
   }
 
   const Port& port() const { return port_; }
-  const Routes& routes() const { return routes_; }
   std::uint64_t packets_sent() const { return packets_sent_; }
   const std::vector<const Channel*>& in_use() const { return in_use_; }
 
@@ -136,7 +134,6 @@ class Channels {
   [[gnu::cold]] void make(RankId peer, Lane lane);
 
   Port& port_;
-  Routes& routes_;
   RankId self_;
   std::uint32_t counter_origin_;
   std::size_t retires_beyond_;

@@ -22,6 +22,7 @@ using PostedQueue = TaggedList<PostedEntry, &PostedEntry::hook>;
 // All that is left of an idle channel's receiving half.
 struct AcceptedCounts {
   std::uint64_t next_sequence = 0;
+  std::uint32_t generation = 1;
   std::uint32_t unacknowledged_slots = 0;
 };
 
@@ -30,15 +31,25 @@ struct AcceptedCounts {
 class Acknowledgements {
  public:
   explicit Acknowledgements(const AcceptedCounts& counts)
-      : next_sequence_(counts.next_sequence), unacknowledged_slots_(counts.unacknowledged_slots) {}
+      : next_sequence_(counts.next_sequence),
+        unacknowledged_slots_(counts.unacknowledged_slots),
+        generation_(counts.generation) {}
 
   bool is_idle() const { return !ack_due_ && !cancel_ack_due_; }
   AcceptedCounts counts() const {
-    return {next_sequence_, static_cast<std::uint32_t>(unacknowledged_slots_)};
+    return {next_sequence_, generation_, static_cast<std::uint32_t>(unacknowledged_slots_)};
   }
 
   // The `ack` field of a packet to the sender.
   std::uint32_t next_expected() const { return on_wire(next_sequence_); }
+
+  // How many messages must be accepted before this one. Negative if it has been accepted itself.
+  std::int32_t messages_before(std::uint32_t sequence) const {
+    return static_cast<std::int32_t>(sequence - next_expected());
+  }
+  // As in the sender's Transmission.
+  std::uint32_t generation() const { return generation_; }
+  void on_rejection() { ++generation_; }
 
   // Accepts a message, which must be the next one.
   void accept(std::uint32_t sequence) {
@@ -90,6 +101,7 @@ class Acknowledgements {
 
   std::uint64_t next_sequence_;
   std::uint64_t unacknowledged_slots_ = 0;
+  std::uint32_t generation_ = 1;
   std::optional<Urgency> ack_due_;
   std::optional<CancelAck> cancel_ack_due_;
 };
@@ -126,7 +138,8 @@ class DeliveryState {
 
   std::uint64_t on_paths_ = 0;
   ReceiveList clear_to_send_due_;
-  ReceiveList awaiting_chunks_;  // in the order in which the chunks will come
+  ReceiveList awaiting_chunks_;              // in the order in which the chunks will come
+  std::vector<std::uint32_t> releases_due_;  // the ids of messages whose receives are done
   bool recall_is_due_ = false;
 };
 

@@ -16,11 +16,22 @@ OutgoingMessage* SendQueue::find(std::uint64_t serial) const {
   return copy ? copy : unsent_.find(is_it);
 }
 
+OutgoingMessage* SendQueue::next_to_announce() const {
+  const bool is_due = announcement_is_due_ || ack_request_is_due_ || !unsent_.empty();
+  if (!has_unannounced() || !is_due) return nullptr;
+  OutgoingMessage* message = in_flight_.back();
+  for (std::uint32_t newer = 1; newer < unannounced_; ++newer) message = message->hook.previous;
+  return message;
+}
+
 void SendQueue::rewind(FunctionRef<void(OutgoingMessage&)> refused) {
+  unannounced_ = 0;
+  ++generation_;
   while (OutgoingMessage* message = in_flight_.back()) {
     SLUICE_CHECK(message->place == Place::kInFlight);
     in_flight_.erase(*message);
     --next_sequence_;
+    SLUICE_CHECK(message->transmission.sequence == next_sequence_);
     message->place = Place::kUnsent;
     unsent_.push_front(*message);
     unsent_slots_ += pool_slots(*message);

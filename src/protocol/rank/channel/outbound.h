@@ -21,6 +21,7 @@ inline std::uint64_t pool_slots(const OutgoingMessage& message) {
 // All that is left of an idle channel's sending half.
 struct SentCounts {
   std::uint64_t next_sequence = 0;
+  std::uint64_t generation = 1;
   std::uint32_t flushes = 0;
   bool has_sent = false;
 };
@@ -33,10 +34,11 @@ struct SentCounts {
 // them: each lies in its request or in a copy.
 class SendQueue {
  public:
-  explicit SendQueue(const SentCounts& counts) : next_sequence_(counts.next_sequence) {}
+  explicit SendQueue(const SentCounts& counts)
+      : next_sequence_(counts.next_sequence), generation_(counts.generation) {}
 
   bool is_idle() const { return unsent_.empty() && in_flight_.empty() && !ack_request_is_due_; }
-  std::uint64_t transmissions() const { return next_sequence_; }
+  Transmission next_transmission() const { return {next_sequence_, generation_}; }
 
   OutgoingMessage* oldest_unsent() const { return unsent_.front(); }
   OutgoingMessage* newest_unsent() const { return unsent_.back(); }
@@ -66,10 +68,16 @@ class SendQueue {
   // For a message that has been transmitted without ever being unsent. Its copy is then added.
   void number(OutgoingMessage& message) {
     SLUICE_CHECK(unsent_.empty());
-    ++next_sequence_;
+    message.transmission = {next_sequence_++, generation_};
     message.place = Place::kInFlight;
   }
   void add_in_flight(OutgoingMessage& copy) { in_flight_.push_back(copy); }
+  // Like transmit_oldest(), but on a connection. The channel's ordinary path has yet to carry its
+  // envelope.
+  void push_oldest() {
+    transmit_oldest();
+    ++unannounced_;
+  }
   // It has been transmitted under a grant. It cannot be refused, so it leaves the queue at once.
   OutgoingMessage& resend_oldest() {
     SLUICE_CHECK(!has_in_flight());
@@ -97,10 +105,17 @@ class SendQueue {
   void on_ack(std::uint32_t next_expected, Accepted accepted) {
     const std::uint32_t still_in_flight = next_sequence() - next_expected;
     require_of_peer(static_cast<std::int32_t>(still_in_flight) >= 0, "ack for nothing sent");
+    unannounced_ = std::min(unannounced_, still_in_flight);
     while (in_flight_.size() > still_in_flight) accepted(in_flight_.pop_front());
   }
   // After a rejection, makes all that is in flight unsent again, and passes each to refused().
   void rewind(FunctionRef<void(OutgoingMessage&)> refused);
+
+  // Pushed messages are announced on request, or when another packet is to follow them.
+  bool has_unannounced() const { return unannounced_ > 0; }
+  bool request_announcement() { return announcement_is_due_ = has_unannounced(); }
+  OutgoingMessage* next_to_announce() const;
+  void on_announced() { announcement_is_due_ &= --unannounced_ > 0; }
 
   // Receivers acknowledge lazily. This has the receiver asked to do it now.
   void request_ack() { ack_request_is_due_ = true; }
@@ -117,7 +132,7 @@ class SendQueue {
 
   OutgoingMessage& number_oldest() {
     OutgoingMessage& message = *unsent_.front();
-    ++next_sequence_;
+    message.transmission = {next_sequence_++, generation_};
     remove_unsent(message);
     return message;
   }
@@ -127,6 +142,9 @@ class SendQueue {
   MessageList in_flight_;
   std::uint64_t unsent_slots_ = 0;
   std::uint64_t next_sequence_;
+  std::uint64_t generation_;       // each rejection starts a new one
+  std::uint32_t unannounced_ = 0;  // they are the newest of those in flight
+  bool announcement_is_due_ = false;
   bool ack_request_is_due_ = false;
   bool ack_request_is_put_off_ = false;
 };
@@ -162,7 +180,7 @@ class CancelRequests {
 // The rendezvous messages that the receiver has matched.
 class RendezvousState {
  public:
-  bool is_idle() const { return streaming_.empty() && fetched_.empty(); }
+  bool is_idle() const { return streaming_.empty() && fetched_.empty() && releases_to_come_ == 0; }
 
  private:
   friend class Sender;
@@ -174,6 +192,7 @@ class RendezvousState {
 
   MessageList streaming_;               // cleared to send, in the order in which they were
   std::uint64_t streamed_of_copy_ = 0;  // bytes, if the first of those is a copy
+  std::uint64_t releases_to_come_ = 0;  // for sends that a path has completed already
   bool chunks_have_turn_ = false;       // before the channel's messages, when the path has room
   Invitation invitation_ = Invitation::kNone;
   Progress lead_;                  // of the oldest unsent message
@@ -188,7 +207,10 @@ struct Outbound {
     return queue.is_idle() && rendezvous.is_idle() && cancels.is_idle() && !hold.is_held() &&
            flush.is_idle();
   }
-  SentCounts counts() const { return {queue.transmissions(), flush.flushes(), flush.has_sent()}; }
+  SentCounts counts() const {
+    const Transmission next = queue.next_transmission();
+    return {next.sequence, next.generation, flush.flushes(), flush.has_sent()};
+  }
 
   SendQueue queue;
   RendezvousState rendezvous;

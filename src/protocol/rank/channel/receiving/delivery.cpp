@@ -6,11 +6,7 @@
 namespace sluice {
 namespace {
 
-Urgency urgency_of_clear_to_send(const ReceiveRequest& receive) {
-  if (receive.release_can_wait) return Urgency::kQuiet;
-  const bool needs_data = receive.arrived_bytes < receive.pulled_bytes;
-  return needs_data || is_from_window_server(receive.matched) ? Urgency::kUrgent : Urgency::kNormal;
-}
+constexpr std::size_t kMostDeferredReleases = 64;
 
 }  // namespace
 
@@ -58,8 +54,35 @@ void Delivery::on_fetch_ended(ReceiveRequest& receive) {
   SLUICE_CHECK(state.on_paths_ > 0 && receive.arrived_bytes <= receive.pulled_bytes);
   --fetches_running_;
   --state.on_paths_;
+  // The sender of a held channel ignores the news if it has not read the take yet.
+  if (receive.sender_was_told && !channel.in.hold.is_held() &&
+      state.releases_due_.size() < kMostDeferredReleases) {
+    defer_release(channel, receive.id);
+    return complete(receive, receive.matched);
+  }
   state.clear_to_send_due_.push_back(receive);
   channels_.note_output(channel);
+}
+
+void Delivery::defer_release(Channel& channel, std::uint32_t id) {
+  SLUICE_MARK("delivery: a release was deferred");
+  ++channel.pins;
+  deferred_.push_back({&channel, id, port_.now() + release_delay_});
+  if (deferred_.size() == kMostDeferredReleases) send_deferred_releases();
+}
+
+void Delivery::drop_release(RankId peer, std::uint32_t id) {
+  std::erase_if(deferred_,
+                [&](const Release& each) { return each.id == id && each.channel->peer == peer; });
+}
+
+void Delivery::send_deferred_releases() {
+  for (const Release& release : deferred_) {
+    release.channel->in.delivery.releases_due_.push_back(release.id);
+    channels_.note_output(*release.channel);
+    --release.channel->pins;
+  }
+  deferred_.clear();
 }
 
 void Delivery::recall_chunks(RankId peer) {
@@ -86,13 +109,19 @@ std::uint8_t Delivery::invitation_for(const Channel& channel) const {
 
 bool Delivery::send_due(Channel& channel) {
   DeliveryState& state = channel.in.delivery;
+  for (auto& ids = state.releases_due_; !ids.empty(); ids.pop_back()) {
+    const PacketHeader release{
+        .kind = PacketKind::kClearToSend, .flags = invitation_for(channel), .id = ids.back()};
+    if (!channels_.send(channel, release)) return false;
+  }
   while (ReceiveRequest* receive = state.clear_to_send_due_.front()) {
     const std::uint64_t offset = receive->arrived_bytes;
     const bool needs_data = offset < receive->pulled_bytes;
     const bool resumes = needs_data && offset > 0;
+    const bool is_urgent = needs_data || is_from_window_server(receive->matched);
     const PacketHeader header{.kind = PacketKind::kClearToSend,
                               .flags = invitation_for(channel),
-                              .urgency = urgency_of_clear_to_send(*receive),
+                              .urgency = is_urgent ? Urgency::kUrgent : Urgency::kNormal,
                               .id = receive->id,
                               .amount = needs_data ? receive->pulled_bytes : 0};
     const auto fill = [&](Bytes payload) {
@@ -126,7 +155,7 @@ void Delivery::on_chunk(Channel& channel, const PacketHeader& header, ConstBytes
   receive->buffer.write(receive->arrived_bytes, data);
   receive->arrived_bytes += data.size();
   if (receive->matched.bytes >= least_bulk_bytes_ && !port_.is_local(channel.peer)) {
-    counters_.count_bulk_packet(data.size(), channels_.routes().is_delivering());
+    counters_.bulk_bytes_by_agent += data.size();
   }
   if (receive->arrived_bytes == receive->pulled_bytes) {
     complete(state.awaiting_chunks_.pop_front(), receive->matched);

@@ -23,6 +23,7 @@ class Delivery {
   Delivery(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths,
            const CollectorRole& role, RankCounters& counters)
       : least_bulk_bytes_(config.bulk.least_bytes),
+        release_delay_(config.bulk.release_delay),
         port_(port),
         channels_(channels),
         paths_(paths),
@@ -54,20 +55,39 @@ class Delivery {
   bool is_fetching() const { return fetches_running_ > 0; }
   void complete(ReceiveRequest& receive, const Envelope& envelope);
 
+  // A release costs both agents a wake-up, and with a rank on every core that interrupts a rank.
+  // If a path has told the sender already, the release matters only in case that news was lost. So
+  // such releases are deferred, and sent together.
+  void send_deferred_releases();
+  void drop_release(RankId peer, std::uint32_t id);
+  void advance() {
+    if (!deferred_.empty() && port_.now() >= deadline()) send_deferred_releases();
+  }
+  Time deadline() const { return deferred_.empty() ? kNever : deferred_.front().due; }
+
   void on_chunk(Channel& channel, const PacketHeader& header, ConstBytes data);
-  // Sends the channel's clear-to-sends and recall. False if the path filled first.
+  // Sends the channel's releases, clear-to-sends and recall. False if the path filled first.
   bool send_due(Channel& channel);
 
  private:
+  struct Release {
+    Channel* channel;
+    std::uint32_t id;
+    Time due;
+  };
+
+  void defer_release(Channel& channel, std::uint32_t id);
   std::uint8_t invitation_for(const Channel& channel) const;
 
   std::size_t least_bulk_bytes_;
+  Duration release_delay_;
   Port& port_;
   Channels& channels_;
   const BulkPaths& paths_;
   const CollectorRole& role_;
   RankCounters& counters_;
   std::uint64_t fetches_running_ = 0;
+  std::vector<Release> deferred_;
 };
 
 // The payload of a packet with kRendezvous, or of a clear-to-send that has an offset.

@@ -106,7 +106,7 @@ void Prefetcher::drop(Data& data) {
 
 void Prefetcher::count(RankId sender, std::uint64_t bytes) {
   if (bytes >= least_bulk_bytes_ && !channels_.port().is_local(sender))
-    counters_.count_bulk_packet(bytes, channels_.routes().is_delivering());
+    counters_.bulk_bytes_by_agent += bytes;
 }
 
 void Prefetcher::on_lead(const PacketHeader& header, ConstBytes data) {

@@ -270,6 +270,7 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
     case PacketKind::kCancel:
       return on_cancel_request(channel, header.id, header.amount);
     case PacketKind::kFlush:
+      delivery_.send_deferred_releases();
       channel.in.flush.on_flush(header.id);
       return channels_.note_output(channel);
     case PacketKind::kLastFlush:
@@ -280,12 +281,39 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
   }
 }
 
+Pusher::Admission Receiver::on_pushed(const PushedEnvelope& pushed) {
+  using enum Pusher::Admission;
+  const Envelope& envelope = pushed.envelope;
+  Channel& channel = channels_.get(envelope.source, lane_of(envelope.context));
+  const Inbound& in = channel.in;
+  const std::int32_t missing = in.acks.messages_before(pushed.sequence);
+  if (pushed.generation != in.acks.generation() || missing < 0) return kTooLate;
+  if (missing > 0 || in.hold.is_held()) return kTooEarly;
+  PacketHeader header{.kind = PacketKind::kMessage,
+                      .flags = kRendezvous,
+                      .source = envelope.source,
+                      .context = envelope.context,
+                      .tag = envelope.tag,
+                      .sequence = pushed.sequence,
+                      .id = pushed.id};
+  header.amount = envelope.bytes;
+  header.set_stamp(envelope.stamp);
+  is_taking_push_ = true;
+  on_message(channel, header, std::as_bytes(std::span(&Pusher::kKey, 1)));
+  is_taking_push_ = false;
+  return in.hold.is_held() ? kRejected : kAccepted;
+}
+
 void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstBytes payload) {
   Inbound& in = channel.in;
   require_of_peer(
       lane_of(header.context) == channel.lane &&
           (header.has(kRendezvous) ? header.id != 0 : header.message_bytes() <= kMaxPayload),
       "malformed message");
+  if (header.has(kRendezvous) && in.acks.messages_before(header.sequence) < 0) {
+    SLUICE_MARK("push: its announcement was not needed");
+    return;
+  }
   if (header.has(kWantsAck)) demand_.on_sender_waiting();
   if ((header.has(kRendezvous) || payload.size() >= least_long_bytes_) &&
       may_be_result(header.context))
@@ -347,7 +375,7 @@ void Receiver::accept_rendezvous(Channel& channel, const PacketHeader& header, C
     message.id = header.id;
     message.address = address;
     if (is_stand_in(message)) ++stand_ins_;
-    if (address != kEnclosed) prefetcher_.on_stored(message, data, address != Pusher::kPushedKey);
+    if (address != kEnclosed) prefetcher_.on_stored(message, data, !is_taking_push_);
     return;
   }
   matcher_.match(*receive, envelope);
@@ -372,6 +400,7 @@ void Receiver::reject(Channel& channel, const PacketHeader& header, ConstBytes p
     return;
   }
   channels_.note_output(channel);
+  channel.in.acks.on_rejection();
   if (channel.lane == Lane::kProgram) prefetcher_.drop_lead(channel.peer);
   demand_.begin_shortage(matcher_.pool().used());
   episode_.on_held(channel, !header.has(kTrimmed) && !header.has(kLate));
@@ -454,8 +483,8 @@ void Receiver::answer_last_flushes() {
 }
 
 Time Receiver::deadline() const {
-  if (episode_.awaits_recovery()) return kNever;
-  return std::min(grants_.deadline(), search_.deadline());
+  if (episode_.awaits_recovery()) return delivery_.deadline();
+  return std::min({grants_.deadline(), search_.deadline(), delivery_.deadline()});
 }
 
 void Receiver::publish_closed() {

@@ -45,8 +45,11 @@ class Receiver {
   std::optional<ClaimedMessage> claim(const Pattern& pattern, WaitMode wait_mode);
 
   void on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload);
+  Pusher::Admission on_pushed(const PushedEnvelope& pushed);
   void on_fetch_ended(ReceiveRequest& receive) { delivery_.on_fetch_ended(receive); }
   void on_path_opened(RankId peer) { delivery_.recall_chunks(peer); }
+  void on_finished_by_sender(RankId peer, std::uint32_t id) { delivery_.drop_release(peer, id); }
+  void on_path_closed() { delivery_.send_deferred_releases(); }
   void on_recovered() { episode_.on_recovered(); }
   void on_collective();
   void on_send(const SendRequest& send) {
@@ -58,6 +61,7 @@ class Receiver {
   // Decides what to grant and query, now that receives have freed slots and replies have come.
   // Returns true if that answered a probe, or posted a postponed receive.
   bool plan() {
+    delivery_.advance();
     prefetcher_.plan();
     bool has_news = (!episode_.held().empty() || closed_) && serve_held_channels();
     if (!postponed_.empty()) [[unlikely]] {
@@ -68,7 +72,7 @@ class Receiver {
   }
   bool has_nothing_to_plan() const {
     return episode_.held_count() == 0 && !closed_ && !is_finalizing_ && postponed_.empty() &&
-           prefetcher_.has_nothing_to_plan();
+           delivery_.deadline() == kNever && prefetcher_.has_nothing_to_plan();
   }
   Time deadline() const;
   // Sends the replies and requests that the channel has due. False if the path filled first.
@@ -120,6 +124,7 @@ class Receiver {
   Search search_;
   Claims claims_;
   PostponedReceives postponed_{matcher_.sightings()};
+  bool is_taking_push_ = false;  // its data is on its way already
   bool closed_ = false;
   bool is_finalizing_ = false;
   std::vector<Channel*> with_last_flush_;

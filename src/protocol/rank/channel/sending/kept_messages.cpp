@@ -106,6 +106,7 @@ bool KeptMessages::take_back_copy(SendRequest& send) {
   SLUICE_MARK("cancel: of a send that had been copied");
   send.message.id = kept->id;
   send.message.place = kept->place;
+  send.message.transmission = kept->transmission;
   send.message.accepted = kept->accepted;
   if (!kept->accepted) queue.replace(*kept, send.message);
   if (kept->id != 0) by_id_.at(kept->id).message = &send.message;
@@ -208,6 +209,7 @@ void KeptMessages::describe(EndpointStatus& status, bool with_peers) const {
   }
   if (!with_peers) return;
   for (const Channel* channel : channels_.in_use()) {
+    status.has_work |= channel->out.queue.has_unannounced();  // no count of packets shows a push
     if (status.obstacle == SendObstacle::kAtLimit || !channel->out.hold.is_held()) continue;
     const SendObstacle worst = worst_obstacle_in_backlog(channel->out.queue);
     if (worst != SendObstacle::kNone) status.add_send(channel->peer, worst);

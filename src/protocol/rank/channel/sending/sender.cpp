@@ -78,8 +78,9 @@ void Sender::start(SendRequest& send) {
   OutgoingMessage& message = send.message;
   PacketHeader header{.kind = PacketKind::kMessage, .sequence = queue.next_sequence()};
   if (message.rendezvous || send.data.layout || channel.out.hold.is_held() ||
-      Channels::OutputQueue::is_listed(channel) || queue.oldest_unsent() || kept_.has_waiting() ||
-      !kept_.copy_fits(send) || !send_message(channel, message, header, true)) {
+      Channels::OutputQueue::is_listed(channel) || queue.oldest_unsent() ||
+      queue.has_unannounced() || kept_.has_waiting() || !kept_.copy_fits(send) ||
+      !send_message(channel, message, header, true)) {
     return false;
   }
   queue.number(message);
@@ -105,6 +106,7 @@ void Sender::flush_for_the_last_time() {
     Channel& channel = channels_.get(used->peer, used->lane);
     if (channel.lane != Lane::kProgram || !channel.out.flush.request_last()) continue;
     ++last_flushes_;
+    channel.out.queue.request_announcement();
     channels_.note_output(channel);
   }
 }
@@ -129,6 +131,7 @@ void Sender::request_acks() {
 bool Sender::emit(Channel& channel) {
   Outbound& out = channel.out;
   const auto send = channels_.sending_on(channel);
+  if (out.queue.has_unannounced() && !send_announcements(channel)) return false;
   if (!out.queue.send_ack_request(send) || !out.flush.send_due(send)) return false;
   if (!out.hold.is_held() && !out.cancels.send_next(send)) return false;  // else with the backlog
   bool& chunks_have_turn = out.rendezvous.chunks_have_turn_;
@@ -257,6 +260,10 @@ void Sender::on_accepted(Channel& channel, OutgoingMessage& message) {
 void Sender::on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t offset,
                               std::uint64_t end) {
   OutgoingMessage* message = kept_.find(channel, id);
+  if (!message && end == 0 && channel.out.rendezvous.releases_to_come_ > 0) {
+    --channel.out.rendezvous.releases_to_come_;
+    return;
+  }
   require_of_peer(message && message->place == Place::kAwaitingClearToSend && message->accepted &&
                       end <= message->bytes,
                   "clear-to-send for a message that is not awaiting one");
@@ -281,6 +288,23 @@ void Sender::on_recall(Channel& channel) {
        each = MessageList::next(*each)) {
     each->recalled = each->is_read_from_program();
   }
+}
+
+// Word of this has come another way than the channel's packets, and may have overtaken some of
+// them.
+void Sender::on_fetched(RankId peer, std::uint32_t id) {
+  OutgoingMessage* const found = kept_.find(peer, id);
+  if (!found || !found->rendezvous) return;
+  OutgoingMessage& message = *found;
+  Channel& channel = channels_.get(peer, lane_of(message.context));
+  // Its receiver has evidently accepted it, and so everything before it.
+  if (message.place == Place::kInFlight)
+    on_ack(channel, on_wire(message.transmission.sequence + 1));
+  if (message.place == Place::kAwaitingClearToSend && message.accepted) {
+    ++channel.out.rendezvous.releases_to_come_;
+    return kept_.finish(channel, message);
+  }
+  SLUICE_MARK("bulk: a message was fetched before its sender had read the take");
 }
 
 bool Sender::stream_chunks(Channel& channel) {

@@ -1,5 +1,5 @@
 // The sending half of every channel. sender.cpp has the open channel, sender_backlog.cpp the held
-// one, sender_push.cpp the pushes, sender_collector.cpp the data that goes ahead
+// one, sender_push.cpp the messages that bypass it, sender_collector.cpp the data that goes ahead
 // of its receive, and sender_cancel.cpp the cancelling of a send.
 #pragma once
 
@@ -48,6 +48,8 @@ class Sender {
   }
   void on_fetch(Channel& channel, std::uint32_t id);
   void on_recall(Channel& channel);
+  void on_fetched(RankId peer, std::uint32_t id);
+  void announce_pushes(RankId peer);
   void on_cancel_ack(Channel& channel, std::uint32_t id, CancelOutcome outcome);
   void on_last_flush_ack(Channel& channel);
   void on_retiring(Channel& channel) { unacknowledged_.exclude(channel); }
@@ -64,6 +66,7 @@ class Sender {
   bool fits_its_envelope(const OutgoingMessage& message) const;
   bool push(Channel& channel, SendRequest& send);
   bool send_at_once(Channel& channel, SendRequest& send);
+  bool send_announcements(Channel& channel);
   bool send_messages(Channel& channel);
   bool transmit_unsent(Channel& channel);
   bool serve_backlog(Channel& channel);

@@ -1,4 +1,5 @@
-// Sending a message's data right behind its envelope. See bulk/pusher.h.
+// Sending a message on a connection, past its channel's packets. See bulk/pusher.h.
+#include "base/mark.h"
 #include "protocol/rank/channel/sending/sender.h"
 
 namespace sluice {
@@ -14,15 +15,36 @@ bool Sender::push(Channel& channel, SendRequest& send) {
   OutgoingMessage& message = send.message;
   if (bytes == 0 || (!copies && !message.rendezvous)) return false;
 
+  // If it overtook the packets before it, it would be copied once more, and be answered late.
+  port_.flush();
   message.rendezvous = true;
+  send.bulk_key = Pusher::kKey;
   if (!copies) paths_.expose(send);
-  send.bulk_key = Pusher::kPushedKey;
   kept_.give_id(channel, message);
   out.queue.add(message);
+  out.queue.push_oldest();
   out.flush.note_message();
-  if (!Channels::OutputQueue::is_listed(channel) && !emit(channel)) channels_.note_output(channel);
   const ConstBytes pushed = pusher->push(send);
   if (copies) kept_.copy(send, {const_cast<std::byte*>(pushed.data()), pushed.size()});
+  return true;
+}
+
+void Sender::announce_pushes(RankId peer) {
+  for (const Lane lane : {Lane::kProgram, Lane::kCollective}) {
+    Channel& channel = channels_.get(peer, lane);
+    if (channel.out.queue.request_announcement()) channels_.note_output(channel);
+  }
+}
+
+bool Sender::send_announcements(Channel& channel) {
+  SendQueue& queue = channel.out.queue;
+  while (OutgoingMessage* message = queue.next_to_announce()) {
+    PacketHeader header{.kind = PacketKind::kMessage,
+                        .urgency = message->request ? Urgency::kUrgent : Urgency::kNormal,
+                        .sequence = on_wire(message->transmission.sequence)};
+    if (!send_message(channel, *message, header, false)) return false;
+    queue.on_announced();
+  }
   return true;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -16,19 +17,13 @@ using Blob = std::vector<std::byte>;
 class ConnectedPair {
  public:
   static constexpr std::size_t kEagerBytes = 64;
-  // With these, the connection carries only data.
-  static constexpr BulkLimits kLimits{.least_bytes = 32,
-                                      .frame_bytes = 100,
-                                      .push_window_bytes = 0,
-                                      .bytes_worth_a_dial = 0,
-                                      .turns_worth_a_dial = 0,
-                                      .packet_blocks = 0};
+  static constexpr BulkLimits kLimits{
+      .least_bytes = 32, .frame_bytes = 100, .push_window_bytes = 0, .bytes_worth_a_dial = 0};
   static constexpr BulkLimits kWithPushes{.least_bytes = 32,
                                           .frame_bytes = 100,
                                           .push_window_bytes = 400,
                                           .early_bytes = 250,
-                                          .bytes_worth_a_dial = 0,
-                                          .turns_worth_a_dial = 4};
+                                          .bytes_worth_a_dial = 0};
 
   explicit ConnectedPair(const BulkLimits& chosen = kLimits) : limits(chosen) {}
 
@@ -63,6 +58,9 @@ class ConnectedPair {
       return reserved;
     }
     void commit(const PacketHeader& header) override { outbox.emplace_back(header, reserved); }
+    void flush() override {
+      if (pair.on_flush) pair.on_flush();
+    }
     bool is_local(RankId) const override { return false; }
     bool is_closed(RankId) const override { return false; }
     void set_closed(bool) override {}
@@ -98,8 +96,6 @@ class ConnectedPair {
     std::optional<std::size_t> write(ConnectionId id, std::span<const ConstBytes> pieces) override {
       Connection& connection = pair.connections.at(id);
       if (connection.is_reset) return std::nullopt;
-      if (pair.is_stopped) return 0;
-      ++pair.writes;
       std::deque<std::byte>& in_flight = connection.from[self].in_flight;
       const std::size_t before = in_flight.size();
       for (const ConstBytes piece : pieces) {
@@ -114,8 +110,7 @@ class ConnectedPair {
     }
     Duration least_round_trip(ConnectionId) override { return pair.round_trip; }
     void close(ConnectionId id) override { pair.connections.at(id).is_reset |= pair.resets_arrive; }
-    bool job_is_stopped() const override { return pair.is_stopped; }
-    bool may_hold_packets() override { return pair.is_in_row; }
+    bool job_is_stopped() const override { return false; }
     void expect(const Outlook&) override {}
 
     void pump() {
@@ -169,16 +164,13 @@ class ConnectedPair {
   bool refuses_dials = false;
   bool drops_dials = false;  // then the caller may answer them
   bool resets_arrive = true;
-  bool is_stopped = false;
-  bool is_in_row = false;
-  std::size_t writes = 0;
+  std::function<void()> on_flush;
   std::size_t dials = 0;
-  std::size_t answers = 0;
   std::map<ConnectionId, Connection> connections;
   std::array<Rank, 2> ranks{Rank(*this, 0), Rank(*this, 1)};
 
   void answer_dial(RankId dialer) {
-    const ConnectionId id = ++answers;
+    const ConnectionId id = dials;
     if (refuses_dials) return ranks[dialer].news.push_back({.peer = 1 - dialer, .is_dialer = true});
     Connection& connection = connections[id] = {.dialer = dialer};
     for (const RankId rank : {0, 1}) {

@@ -2,9 +2,9 @@
 
 #include <list>
 
-#include "message.h"
+#include "connected_pair.h"
 #include "protocol/rank/base/window_traffic.h"
-#include "protocol/rank/bulk/connection.h"
+#include "protocol/rank/bulk/frames.h"
 
 namespace sluice::testing {
 namespace {
@@ -13,6 +13,35 @@ using namespace std::chrono_literals;
 
 constexpr BulkLimits kLimits = ConnectedPair::kWithPushes;
 constexpr std::size_t kFrame = kLimits.frame_bytes;
+
+// Every message has other bytes, and all have the same tag.
+struct Message {
+  Message(ConnectedPair& on, std::size_t bytes, RankId source = 0)
+      : pair(on), from(source), out(bytes), in(bytes) {
+    static std::size_t messages = 0;
+    ++messages;
+    for (std::size_t i = 0; i < bytes; ++i)
+      out[i] = static_cast<std::byte>((i + messages) % 251 + 1);
+    expected = out;
+  }
+  Message& start_send(SendMode mode = SendMode::kBlocking) {
+    send.mode = mode;
+    pair.ranks[from].endpoint.start(send);
+    if (send.done) std::ranges::fill(out, std::byte{});
+    return *this;
+  }
+  Message& start_receive() {
+    pair.ranks[1 - from].endpoint.start(receive);
+    return *this;
+  }
+  bool has_succeeded() const { return send.done && receive.done && in == expected; }
+
+  ConnectedPair& pair;
+  RankId from;
+  Blob out, in, expected;
+  SendRequest send{.destination = 1 - from, .data = {out.data(), out.size()}};
+  ReceiveRequest receive{.pattern = {.source = from}, .buffer = {in.data(), in.size()}};
+};
 
 class Pushes : public ::testing::Test {
  protected:
@@ -23,7 +52,7 @@ class Pushes : public ::testing::Test {
       add(3 * kFrame, from).start_receive().start_send();
       pair.run();
     }
-    pair.now += kLimits.answer_delay;
+    pair.now += kLimits.release_delay;
     pair.run();
     before = counters();
   }
@@ -33,7 +62,7 @@ class Pushes : public ::testing::Test {
   }
   bool all_have_succeeded() const { return std::ranges::all_of(messages, &Message::has_succeeded); }
   RankCounters counters() const { return pair.ranks[1].endpoint.counters(); }
-  ConnectedPair::Connection& from_0_to_1() { return pair.newest(); }
+  ConnectedPair::Connection& from_0_to_1() { return pair.connections.at(1); }
   bool no_packet_was_sent() const {
     return pair.ranks[0].outbox.empty() && pair.ranks[1].outbox.empty();
   }
@@ -46,11 +75,10 @@ class Pushes : public ::testing::Test {
 TEST_F(Pushes, AnExchangeTakesOneWriteEachWayAndNoPacket) {
   for (int step = 0; step < 100; ++step, pair.now += 10ms) {
     const std::size_t bytes = step % 2 == 0 ? kFrame : ConnectedPair::kEagerBytes;
-    const std::size_t writes = pair.writes;
     for (const RankId from : {0, 1}) add(bytes, from).start_receive().start_send();
     pair.pass_bytes();
     ASSERT_TRUE(all_have_succeeded() && no_packet_was_sent()) << step;
-    ASSERT_EQ(pair.writes, writes + 2) << "a release had a write of its own";
+    ASSERT_TRUE(from_0_to_1().from[1].in_flight.empty()) << "a receipt had a write of its own";
   }
   EXPECT_LE(counters().send_copy_peak_bytes, 2 * SlotArena::kFootprint);
 }
@@ -67,9 +95,7 @@ TEST_F(Pushes, ASynchronousSendWaitsForItsReceive) {
   Message& message = add(kFrame).start_send(SendMode::kSynchronous);
   pair.run();
   EXPECT_FALSE(message.send.done);
-  message.start_receive();
-  pair.ranks[1].pump();
-  EXPECT_TRUE(message.receive.done) << "the early data was not kept";
+  EXPECT_TRUE(message.start_receive().receive.done) << "the early data was not kept";
   pair.pass_bytes();
   EXPECT_TRUE(message.has_succeeded());
 }
@@ -86,16 +112,20 @@ TEST_F(Pushes, OrderHoldsWhicheverPathIsFaster) {
     ASSERT_TRUE(all_have_succeeded()) << packets_are_faster;
   }
   EXPECT_EQ(counters().bulk_bytes_by_tcp - before.bulk_bytes_by_tcp, 6 * kFrame);
-  EXPECT_EQ(pair.dials, 1U);
+  EXPECT_EQ(pair.dials, 2U);
 }
 
-TEST_F(Pushes, ThePacketsBeforeOneLeaveWithIt) {
-  const std::size_t writes = pair.writes;
-  add(8).start_receive().start_send();
-  add(kFrame).start_receive().start_send();
-  pair.pass_bytes();
-  EXPECT_TRUE(all_have_succeeded() && no_packet_was_sent());
-  EXPECT_EQ(pair.writes, writes + 1);
+TEST_F(Pushes, ThePacketsBeforeOneLeaveFirst) {
+  int flushes = 0;
+  pair.on_flush = [&] {
+    ++flushes;
+    EXPECT_EQ(pair.ranks[0].outbox.size(), 1U);
+    EXPECT_TRUE(from_0_to_1().from[0].in_flight.empty());
+  };
+  add(8).start_send();
+  add(kFrame).start_send();
+  EXPECT_EQ(flushes, 1);
+  EXPECT_FALSE(from_0_to_1().from[0].in_flight.empty());
 }
 
 TEST_F(Pushes, AWindowsServerIsReleasedAtOnceOnlyIfItWaits) {
@@ -103,14 +133,11 @@ TEST_F(Pushes, AWindowsServerIsReleasedAtOnceOnlyIfItWaits) {
     Message& reply = add(bytes);
     reply.send.context = reply.receive.pattern.context = kWindowContext;
     reply.send.tag = reply.receive.pattern.tag = 1;
-    pair.now += kLimits.answer_delay;
-    pair.run();
-    const std::uint64_t received = pair.ranks[0].endpoint.packets_received();
     const bool server_waits = !reply.start_receive().start_send().send.done;
     EXPECT_EQ(server_waits, bytes > kFrame);
     for (int round = 0; round < 5; ++round) pair.pass_bytes();
     EXPECT_TRUE(reply.has_succeeded());
-    EXPECT_EQ(pair.ranks[0].endpoint.packets_received() - received, server_waits ? 1U : 0U);
+    EXPECT_EQ(no_packet_was_sent(), !server_waits);
   }
 }
 
@@ -122,15 +149,19 @@ TEST_F(Pushes, EarlyDataThatFindsNoRoomIsPulledAgain) {
   for (Message* message : early) message->start_receive();
   pair.run();
   EXPECT_TRUE(all_have_succeeded());
-  EXPECT_EQ(pair.dials, 1U);
+  EXPECT_EQ(pair.dials, 2U);
 }
 
 TEST_F(Pushes, ADamagedByteCostsOnlyTime) {
-  constexpr std::size_t kEnvelope = sizeof(NumberedPacket) + sizeof Pusher::kKey;
-  constexpr std::size_t kAroundPayload = bulk::kSealedHeaderBytes + link::kTagBytes;
-  for (std::size_t damaged = 0; damaged < kEnvelope + kFrame + 2 * kAroundPayload; ++damaged) {
+  for (std::size_t damaged = 0; damaged < bulk::kSealedHeaderBytes + kFrame + link::kTagBytes;
+       ++damaged) {
     const Message& message = add(kFrame).start_receive().start_send();
-    from_0_to_1().from[0].in_flight.at(damaged) ^= std::byte{0x10};
+    pair.ranks[0].pump();
+    const auto in_use = std::ranges::find_if(pair.connections, [](const auto& each) {
+      return each.second.dialer == 1 && !each.second.is_reset;
+    });
+    ASSERT_NE(in_use, pair.connections.end());
+    in_use->second.from[0].in_flight.at(damaged) ^= std::byte{0x10};
     pair.pass_bytes();
     ASSERT_FALSE(message.receive.done) << damaged;
     pair.run();
@@ -140,16 +171,14 @@ TEST_F(Pushes, ADamagedByteCostsOnlyTime) {
   }
 }
 
-TEST_F(Pushes, AMessageOnASilentConnectionIsReroutedAndThenPulled) {
+TEST_F(Pushes, AMessageOnASilentConnectionIsAnnouncedAndThenPulled) {
   pair.window = 0;
   const Message& message = add(kFrame).start_receive().start_send();
   pair.run();
   ASSERT_TRUE(message.send.done && !message.receive.done);
-  EXPECT_GT(pair.ranks[0].endpoint.status(true).packets_sent,
-            pair.ranks[1].endpoint.status(true).packets_received)
-      << "it would look like a deadlock";
-  EXPECT_EQ(pair.ranks[0].endpoint.deadline(), pair.now + 3 * kLimits.answer_delay);
-  for (const Duration wait : {3 * kLimits.answer_delay, kLimits.timeout}) {
+  EXPECT_TRUE(pair.ranks[0].endpoint.status(true).has_work) << "it would look like a deadlock";
+  EXPECT_EQ(pair.ranks[0].endpoint.deadline(), pair.now + kLimits.release_delay);
+  for (const Duration wait : {kLimits.release_delay, kLimits.timeout}) {
     pair.now += wait;
     pair.run();
   }
@@ -172,8 +201,6 @@ TEST(IdleConnection, IsNotLostIfAMessageCrossesItsCloseAtEitherEnd) {
     Message first(pair, 3 * kFrame), second(pair, 3 * kFrame);
     first.start_receive().start_send();
     pair.run();
-    pair.now += limits.answer_delay;
-    pair.run();
     pair.now += limits.idle_lifetime;
     pair.ranks[closer].pump();
     ConnectedPair::Connection& connection = pair.connections.at(1);
@@ -189,7 +216,7 @@ TEST(IdleConnection, IsNotLostIfAMessageCrossesItsCloseAtEitherEnd) {
 
 TEST_F(Pushes, ALossThatBothEndsSeeCountsOnce) {
   const Message& message = add(3 * kFrame).start_receive().start_send();
-  pair.pass_bytes(3 * kFrame);
+  pair.pass_bytes(2 * kFrame);
   pair.ranks[1].pump();
   from_0_to_1().is_reset = true;
   pair.run();

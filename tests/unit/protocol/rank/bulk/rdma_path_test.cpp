@@ -67,9 +67,14 @@ class Fabric {
 
     void on_fetch_ended(ReceiveRequest&) override {}
     void on_path_opened(RankId) override {}
+    void on_path_closed() override {}
     SendRequest* find_exposed(RankId, std::uint32_t id) override {
       return &fabric.messages_.at(id).send;
     }
+    void on_fetched(RankId, std::uint32_t) override {}
+    Pusher::Admission on_pushed(const PushedEnvelope&) override { return {}; }
+    void announce_pushes(RankId) override {}
+    void on_finished_by_sender(RankId, std::uint32_t) override {}
     bool is_kept(RankId, std::uint32_t) override { return false; }
     bool send_packet(const PacketHeader& header, ConstBytes payload) override {
       fabric.packets_.emplace_back(header, Blob(payload.begin(), payload.end())).first.source =

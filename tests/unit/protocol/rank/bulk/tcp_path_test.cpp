@@ -2,7 +2,7 @@
 
 #include "connected_pair.h"
 #include "protocol/rank/bulk/frames.h"
-#include "protocol/rank/bulk/tcp_path.h"
+#include "protocol/rank/bulk/tcp_receiver.h"
 
 namespace sluice::testing {
 namespace {
@@ -11,8 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kBytes = 450;
 constexpr std::size_t kWholeFrame = bulk::kSealedHeaderBytes + 100 + link::kTagBytes;
-constexpr std::size_t kInvitation = bulk::kSealedHeaderBytes;  // which comes first
-constexpr std::size_t kOnTheWire = kInvitation + 5 * kWholeFrame - 50;
+constexpr std::size_t kOnTheWire = 5 * kWholeFrame - 50;
 
 // Rank 0 sends to rank 1. When this has been made, all the frames are in flight.
 struct Transfer {
@@ -34,14 +33,17 @@ struct Transfer {
   ReceiveRequest receive{.buffer = {in.data(), kBytes}};
 };
 
-TEST(TcpPath, OnlyTheEnvelopeAndTheReleaseHaveToPassThroughTheAgents) {
+TEST(TcpPath, OnlyTheEnvelopeHasToPassThroughTheAgents) {
   ConnectedPair pair;
   const Transfer transfer(pair);
   pair.pass_bytes();
-  EXPECT_EQ(transfer.counters().bulk_bytes_by_tcp, kBytes);
-  EXPECT_EQ(pair.ranks[1].outbox.size(), 1U);
-  pair.pass_packets();
+  pair.pass_bytes();
   EXPECT_TRUE(transfer.has_succeeded());
+  EXPECT_EQ(transfer.counters().bulk_bytes_by_tcp, kBytes);
+  pair.ranks[1].pump();
+  EXPECT_TRUE(pair.ranks[1].outbox.empty());
+  pair.now += ConnectedPair::kLimits.release_delay;
+  pair.run();  // the release is expected, once
   EXPECT_THROW(pair.ranks[0].endpoint.on_packet(
                    {.kind = PacketKind::kClearToSend, .source = 1, .id = 1}, {}),
                ProtocolViolation);
@@ -58,7 +60,7 @@ TEST(TcpPath, AnyDamagedByteCostsOnlyTheFramesFromItsOwnOn) {
     pair.run();
     ASSERT_TRUE(transfer.has_succeeded()) << damaged;
     // A connection that never worked is not dialled again at once.
-    const bool had_worked = damaged >= kInvitation + kWholeFrame;
+    const bool had_worked = damaged >= kWholeFrame;
     EXPECT_EQ(transfer.counters().bulk_bytes_by_tcp, had_worked ? kBytes : 0);
     EXPECT_EQ(transfer.counters().bulk_bytes_by_agent, had_worked ? 0 : kBytes);
     EXPECT_EQ(transfer.counters().bulk_connections_lost, 1U);
@@ -68,7 +70,7 @@ TEST(TcpPath, AnyDamagedByteCostsOnlyTheFramesFromItsOwnOn) {
 TEST(TcpPath, FramesThatAreSwappedAreRefused) {
   ConnectedPair pair;
   const Transfer transfer(pair);
-  const auto first = pair.newest().from[0].in_flight.begin() + kInvitation;
+  const auto first = pair.newest().from[0].in_flight.begin();
   std::swap_ranges(first + kWholeFrame, first + 2 * kWholeFrame, first + 2 * kWholeFrame);
   pair.pass_bytes();
   EXPECT_EQ(transfer.counters().bulk_bytes_by_tcp, 100U);
@@ -79,7 +81,7 @@ TEST(TcpPath, FramesThatAreSwappedAreRefused) {
 TEST(TcpPath, AfterSilenceChunksBringTheRestAndLateBytesTouchNoBuffer) {
   ConnectedPair pair;
   pair.resets_arrive = false;
-  pair.window = kInvitation + 2 * kWholeFrame + 70;  // the sender is left in the middle of a frame
+  pair.window = 2 * kWholeFrame + 70;  // the sender is left in the middle of a frame
   Transfer transfer(pair);
   pair.window = 0;
   pair.pass_bytes();
@@ -100,6 +102,40 @@ TEST(TcpPath, AfterSilenceChunksBringTheRestAndLateBytesTouchNoBuffer) {
   EXPECT_EQ(transfer.in, Blob(kBytes));
 }
 
+TEST(TcpPath, ALostShortcutLeavesTheSendToItsRelease) {
+  ConnectedPair pair;
+  const Transfer transfer(pair);
+  pair.pass_bytes();
+  pair.newest().is_reset = true;
+  pair.pass_bytes();
+  EXPECT_TRUE(transfer.receive.done && !transfer.send.done);
+  pair.pass_packets();
+  EXPECT_TRUE(transfer.has_succeeded());
+}
+
+TEST(TcpPath, ASendIsReleasedSoonIfItsConnectionFallsSilentAtTheEnd) {
+  ConnectedPair pair;
+  const Transfer transfer(pair);
+  pair.window = 0;
+  pair.run();
+  ASSERT_TRUE(transfer.receive.done && !transfer.send.done);
+  EXPECT_EQ(pair.ranks[1].endpoint.deadline(), pair.now + 100ms);
+  pair.now += 100ms;
+  pair.pass_packets();
+  EXPECT_TRUE(transfer.has_succeeded());
+}
+
+TEST(TcpPath, ReleasesLeaveTogetherBeforeManyHavePiledUp) {
+  ConnectedPair pair;
+  for (int message = 1; message <= 200; ++message) {
+    const Transfer transfer(pair);
+    pair.pass_bytes();
+    pair.pass_bytes();
+    ASSERT_TRUE(transfer.has_succeeded());
+    ASSERT_EQ(pair.ranks[1].outbox.size(), message % 64 == 0 ? 64U : 0U);
+  }
+}
+
 TEST(TcpPath, APeerThatCannotBeReachedIsDialledEverLessOften) {
   ConnectedPair pair;
   pair.refuses_dials = true;
@@ -113,30 +149,29 @@ TEST(TcpPath, APeerThatCannotBeReachedIsDialledEverLessOften) {
 
 // A rank has a large message from each of many peers in turn, and every dial succeeds.
 std::size_t dials_among_many_peers(Duration round_trip) {
-  struct : BulkPath::Owner, Routes::Reader {
+  struct : BulkPath::Owner {
+    Pusher::Admission on_pushed(const PushedEnvelope&) override { return {}; }
+    void announce_pushes(RankId) override {}
+    void on_finished_by_sender(RankId, std::uint32_t) override {}
     bool is_kept(RankId, std::uint32_t) override { return false; }
     void on_fetch_ended(ReceiveRequest&) override {}
     void on_path_opened(RankId) override {}
+    void on_path_closed() override {}
     SendRequest* find_exposed(RankId, std::uint32_t) override { return nullptr; }
-    void on_packet(const PacketHeader&, ConstBytes) override {}
+    void on_fetched(RankId, std::uint32_t) override {}
   } owner;
   ConnectedPair pair;
   pair.drops_dials = true;
   pair.round_trip = round_trip;
   RankCounters counters;
-  ConnectedPair::Rank& rank = pair.ranks[0];
-  Routes routes(101, 102, 0, rank, owner);
-  TcpPath path(101, pair.limits, ConnectedPair::kEagerBytes, rank, rank, routes, owner, counters);
+  bulk::TcpReceiver receiver(pair.limits, pair.ranks[0], owner, counters);
   for (RankId peer = 1; peer <= 100; ++peer) {
     ReceiveRequest receive;
     receive.matched.source = peer;
     receive.pulled_bytes = kBytes;
     const std::size_t dials_before = pair.dials;
-    EXPECT_FALSE(path.fetch(receive, Pusher::kKey));
-    if (pair.dials == dials_before) continue;
-    pair.connections[pair.dials] = {};
-    rank.news.push_back({pair.dials, peer, true});
-    path.receive();
+    EXPECT_FALSE(receiver.fetch(receive, pair.now));
+    if (pair.dials > dials_before) receiver.on_dial_ended({pair.dials, peer, true}, pair.now);
   }
   return pair.dials;
 }
@@ -159,7 +194,7 @@ TEST(TcpPath, NoMessageWaitsForADial) {
 
 TEST(TcpPath, NoMessageWaitsForTheDialThatFollowsAReset) {
   ConnectedPair pair;
-  pair.window = kInvitation + kWholeFrame;
+  pair.window = kWholeFrame;
   const Transfer transfer(pair);
   pair.pass_bytes();
   pair.drops_dials = pair.newest().is_reset = true;
@@ -250,18 +285,11 @@ TEST(TcpPath, OnlyOneMessageWaitsForASilentPathUntilThatHasHealed) {
 
 TEST(TcpPath, AnAuthenticPullBeyondTheBufferEndsTheJob) {
   ConnectedPair pair;
-  pair.drops_dials = true;
-  pair.outbox_packets = 1;
-  Blob out(kBytes);
-  SendRequest send{.destination = 1, .data = {out.data(), kBytes}};
-  pair.ranks[0].endpoint.start(send);
+  const Transfer transfer(pair);
   ConnectedPair::Rank& liar = pair.ranks[1];
-  pair.answer_dial(1);
+  liar.dial(0);
   bulk::FrameWriter writer(liar, *liar.take_news());
-  writer.add({.kind = bulk::FrameHeader::Kind::kClearToSend,
-              .id = send.message.id,
-              .offset = 1,
-              .bytes = kBytes});
+  writer.add({bulk::FrameHeader::Kind::kClearToSend, transfer.receive.id, 1, kBytes});
   writer.write();
   EXPECT_THROW(pair.pass_bytes(), ProtocolViolation);
 }
