@@ -114,6 +114,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | Speed | |
 |---|---|
 | [benchmark-workload](benchmark-workload.md) | making the main job fair to every library |
+| [many-senders-on-one-host](many-senders-on-one-host.md) | timing a collector with hundreds of sender machines, stencils and loss on 32 cores |
 | [baseline](baseline.md) | the commit that later figures are held against |
 | [speed-at-the-release](speed-at-the-release.md), [scale-at-the-release](scale-at-the-release.md) | the first release's full tables, on one host and on clusters, with every target that was missed |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | the main job of 0.2.0 against `bed7af62` |

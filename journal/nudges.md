@@ -25,6 +25,20 @@ If something was lost, that segment arrives behind a gap, the receiver's kernel 
 - **Nothing is added to a queue.** There is no nudge while the socket has unsent bytes, or while its smoothed round trip exceeds twice the least by 4 ms.
 - **One nudge is enough,** since it exposes any loss before it. More follow, at doubling intervals, only while the kernel says that it is repairing.
 
+## Where it runs
+
+| Path | Its nudge | State |
+|---|---|---|
+| lanes | a credit | live; the simulator has every fourth machine nudge all it can |
+| links | an empty frame | in `cdaa3c61`, and taken out. It passed the simulator, the planted bugs, its unit test and 12 drawn jobs under loss, resets and stops. **It lacks a run of the fault tests and `make test-verdict`.** Where ranks share cores or a round trip exceeds 0.5 ms, there are no lanes, and so no nudges yet |
+| the ranks' connections for large messages | none | not built, since they were about to be replaced. `2239de2d` has the hook for the one socket of a pair, which was taken out too. It passed 6,000 seeds |
+
+A recovery has a nudge of its own for links, after 45 ms (`Stream::chase`). It needs no earlier loss, and is not merged into this rule.
+
+With all three hooks, `bench/racks/run.py racks-32` took 15.5 s, and the cable carried 110,971 packets. Without them it took 15.4 s and 110,406. Those were single runs on a busy host.
+
+Sockets also keep the system's `tcp_rto_min_us` now if it is below our 20 ms. We had raised it, while the peers had 8.
+
 ## Options that were turned down, none of them built
 
 | Option | Why not |
