@@ -20,13 +20,39 @@ Sites join in rounds of up to 32. The [order of combining](collective-order.md) 
 | Nonblocking and persistent sums keep the tree | A hall serves one operation at a time, and would undo their pipelining. |
 | Every swap goes both ways, between ranks at the same place | Only such pairs get a direct link, and a reply carries TCP's acknowledgement. Where parts differ in size, some messages are needless. |
 | A site has at most 32 carriers | Every carrier reads every note. With 128 ranks, each first gathers three followers by messages. |
-| The rounds follow the round trip | A round costs 5 µs for each write of a rank, and half a round trip. The team takes the cheapest number of rounds with at most 16 partners for a rank, or the tree if that is cheaper. A fixed rule would be wrong for loopback or for a real network: 16 machines of one rank want four rounds on the first and two on the second. |
+| The rounds follow the round trip | A round costs 5 µs for each write of a rank, and half a round trip. The team takes the cheapest number of rounds with at most 16 partners for a rank, or the tree if that is cheaper. A fixed rule would be wrong for loopback or for a real network: 16 machines of one rank want four rounds on the first and, by this model, two on the second. |
 | Up to 4 KiB, and less where a note could overflow | Ranks whose lengths lie on both sides of that limit now wait for ever, where they got an error. The manual allows that. An independent tester met it with 1 double against 600. |
+
+### What carriers gain
+
+Times are µs on an idle host of 32 cores, with nodes on loopback. Each is the median of three jobs in turn, with every sum checked, and the range is in brackets. One build ran with carriers and without.
+The peers are Debian's MPICH 4 and Open MPI 4, in the first settings of `bench/driver`.
+
+| 8 bytes | without | with | best peer | ratio |
+|---|---|---|---|---|
+| 16 ranks as 4 nodes | 33.3 (31-34) | 22.1 (22-26) | 34.5 (33-36) | 1.56 |
+| the same, a barrier | 27.2 (27-29) | 20.0 (19-20) | 35.5 (35-38) | 1.78 |
+| the same, 4,000 bytes | 41.1 (38-42) | 36.5 (35-39) | 49.2 (45-51) | 1.35 |
+| the same, after the last rank has come 200 µs late | 21.7 (20-22) | 19.0 (17-22) | 19.3 (19-22) | 1.02 |
+| 8 as 4 | 33.7 (30-36) | 23.8 (23-25) | 23.8 (23-26) | 1.00 |
+| 30 as 5 | 58.1 (58-61) | 27.7 (25-28) | 40.4 (35-43) | 1.46 |
+| 16 as 16 | 83.2 (82-94) | 75.2 (75-77) | 52.5 (50-65) | 0.70 |
+| 32 as 32 | 175 (164-194) | 133 (132-143) | 78.1 (75-82) | 0.59 |
+
+**The target of 2.0 on 4 nodes is missed.** One crossing on lanes takes about 19 µs here, and one of MPICH's 13, to judge by the rounds on 16 nodes. So what is left is the cost of a message, and not the schedule.
+Behind a late rank, as in a real step, every library needs about one crossing, and the gain is small. The series on 32 ranks as 2, 4 and 8 nodes, and on 4 as 4, ran out of time before they printed.
+
+Two rounds of four on 16 nodes, as a round trip of 60 µs would choose, took 101 against 75. But behind a late rank they took 38 against 45, so even loopback may want fewer rounds than the model takes.
+The agents measure 4 to 13 µs there. On 32 nodes the ranks got 0, probably because they read it before the agent had stored it, so a team now reads it at each call.
+
+**What they cost.** On a host that other programs crowded to a load of 110, an independent tester found lone sums of 12 ranks as 3 nodes at 1,770 to 2,700 µs, where 0.2.0 took 750 to 1,420.
+16 ranks as 4 were mostly faster. Every carrier needs its core twice in a sum, which is the likely cause. It is not mended.
 
 ## The square tree
 
 Where ranks do not spin, waking more of them would cost more than their writes save. There, and for the sums that carriers do not take, over 16 sites form rows as the agents' grid does.
 The rows' first ranks are peers. That is three crossings with no relay up to 1,024 machines, for half as many messages again.
+We expected those to cost something on a crowded host. On 32 cores a sum took 1,234 µs against 1,489 with 256 ranks as 32 nodes, 2,736 against 2,954 with 512 as 64, and 3,360 against 3,629 with 288 as 288. The ranges of the second overlap.
 
 ## Crossings, counted
 
@@ -48,7 +74,14 @@ Carriers send up to twenty times the tree's messages, so more sums meet a lost p
 ## A sparse alltoall
 
 It has to [hear from all](sparse-exchanges.md), by a sum that we call its census. Blocks with data must go whatever that finds, so they now leave first, under a second tag. The empty ones follow only if the ends disagree.
-A small team does this in place of [parcels](collectives-between-machines.md) once it has carriers, and goes back for 128 operations if the census shows a rank with many blocks.
+A small team does this in place of [parcels](collectives-between-machines.md) once it has carriers, and goes back for 128 operations if the census shows a rank with many blocks, or a short one for another machine.
+
+| A ring, µs: parcels; beside the census; MPICH | 8 as 4 | 16 as 4 | 16 as 16 |
+|---|---|---|---|
+| blocks of 16 KiB | 68; 64; 26 | 78; 53; 32 | 159; 133; 47 |
+| blocks of 8 bytes | 37; 38; 18 | 34; 36; 16 | 79; 101; 25 |
+
+We had guessed that two short blocks would gain too. They lost, so they stay parcels. **The row is still at 0.3 to 0.6 of MPICH,** whose ranks hear from two neighbours only. One sum alone takes longer than its whole call of 8 bytes.
 
 ## Not built
 

@@ -75,20 +75,20 @@ static void test_another_length_is_an_error_on_all_ranks(void) {
 
 /* In every fourth turn rank 0 has no room for its block, and in the next it gets none. */
 static void test_a_sparse_alltoall_among_them(void) {
-  enum { kMostRanks = 64 };
+  enum { kMostRanks = 64, kLong = 1500 };
   MPI_Comm comm;
   MPI_Comm_dup(WORLD, &comm);
   MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
   for (int turn = 0; turn < kTurns; ++turn) {
     int sent[kMostRanks] = {0}, expected[kMostRanks] = {0}, places[kMostRanks] = {0};
-    int out = 100 * turn + rank, in = -1;
+    int out[kLong] = {100 * turn + rank}, in[kLong] = {-1};
     const int has_no_room = turn % 4 == 1 && rank == 0, gets_none = turn % 4 == 2 && rank == 0;
-    sent[right] = turn % 4 != 2 || right != 0;
-    expected[left] = !has_no_room;
+    sent[right] = turn % 4 != 2 || right != 0 ? kLong : 0;
+    expected[left] = has_no_room ? 0 : kLong;
     check_sum(comm, turn);
     CHECK_CLASS(has_no_room ? MPI_ERR_TRUNCATE : MPI_SUCCESS,
-                MPI_Alltoallv(&out, sent, places, MPI_INT, &in, expected, places, MPI_INT, comm));
-    CHECK(in == (has_no_room || gets_none ? -1 : 100 * turn + left));
+                MPI_Alltoallv(out, sent, places, MPI_INT, in, expected, places, MPI_INT, comm));
+    CHECK(in[0] == (has_no_room || gets_none ? -1 : 100 * turn + left));
   }
   MPI_Comm_free(&comm);
 }

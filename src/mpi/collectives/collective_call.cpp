@@ -16,8 +16,7 @@ collective::Team& team_of(Call& call, Communicator& communicator) {
     collective::Team made(
         runtime().shape(), group.size(), [&group](int rank) { return group.world_rank(rank); },
         self, communicator.collective_context(),
-        collective::Tuning{.ranks_spin = runtime().ranks_spin(),
-                           .round_trip = runtime().round_trip()});
+        collective::Tuning{.ranks_spin = runtime().ranks_spin()});
     if (communicator.is_inter()) {
       const bool is_first = self == communicator.rank();
       made.divide(runtime().shape(), is_first ? communicator.size() : communicator.peers().size());
@@ -34,6 +33,8 @@ collective::Team& team_of(Call& call, Communicator& communicator) {
 collective::Team& team_in_step(Call& call, Communicator& communicator) {
   collective::Team& team = team_of(call, communicator);
   communicator.collectives.history.catch_up(team);
+  // A team can be made before the agent has measured it.
+  if (team.sites() > 1) team.set_round_trip(runtime().round_trip());
   return team;
 }
 

@@ -55,6 +55,7 @@ class Team {
   RankId job_rank(int rank) const { return job_rank_(rank); }
   ContextId context() const { return context_; }
   const Tuning& tuning() const { return tuning_; }
+  void set_round_trip(Duration round_trip) { tuning_.round_trip = round_trip; }
 
   // A site is a run of consecutive ranks on one machine. Usually a machine has just one.
   int sites() const { return static_cast<int>(site_starts_.size()) - 1; }
@@ -109,7 +110,7 @@ class Team {
   void set_history(Stamp history) { history_ = history; }
 
   // Whether an uneven alltoall shortly before this operation had many long blocks, or a rank with
-  // many of any length. Only blocking operations may use these, since only they end in the same
+  // work for parcels. Only blocking operations may use these, since only they end in the same
   // order on all members.
   bool was_dense_before(std::uint32_t number) const { return is_recent(last_dense_, number); }
   bool was_busy_before(std::uint32_t number) const { return is_recent(last_busy_, number); }
