@@ -18,7 +18,8 @@ It passed on `1a9e84fc` first. It is not in the repository.
 | jobs | 2 to 70 ranks on 1 to 36 nodes; pools of 16 KiB to 64 MiB; send limits of 16 KiB to 16 MiB; each kind of recovery and routing; lanes on and off |
 | faults | any process stopped for up to 1.2 s; ports cut or reset; 1 to 10% loss |
 
-In all, 510 jobs of a few seconds checked 5.1 million messages and 360 GiB, through 119,000 cancels, 3,000 faults and 3,900 recoveries.
+The first 510 jobs, of a few seconds each, checked 5.1 million messages and 360 GiB, through 119,000 cancels, 3,000 faults and 3,900 recoveries.
+After the last merge, 12 more ran with both the agent and the library under ASan, and 9 tried a late change to the census. All were right.
 
 ## What was tried
 
@@ -26,8 +27,8 @@ In all, 510 jobs of a few seconds checked 5.1 million messages and 360 GiB, thro
 |---|---|---|
 | [Carriers](carriers.md), and the census of a sparse alltoall | a debugger counted the carriers' calls, and saw a wide plan under a faked round trip. The census was not counted | The bits of 12 ranks on 2, 3, 5, 7 and 12 nodes equal those of `1a9e84fc` on one. Ordered operations, gaps, 300 communicators, and persistent collectives that ranks start at different points are right |
 | [A collector's long messages](long-results.md) | `bulk_bytes.agent` became most of the gathers' bytes, and `bytes_resent` showed dropped data without a recovery | One hang, below. An unmatched send can still be cancelled, and a synchronous one still waits |
-| [The agent's readers](reader-threads.md) | their threads used processor time, under `--readers always` | Right, and clean under TSan. `auto` was not shown to start them, on so busy a host |
-| [Nudges](nudges.md) | not counted; the jobs had a steady loss of 1% | Right |
+| [The agent's readers](reader-threads.md) | their threads used processor time, under `--readers always` | Right, and clean under TSan and ASan. `auto` was not shown to start them, on so busy a host |
+| [Nudges](nudges.md) of lanes, and of links, which are not in the product | not counted; the jobs had a steady loss of 1% | Right |
 | A duplex socket between neighbours, which is not in the product | `connection_packets` | Right in 150 jobs, 34 of them with the library under ASan; also when its sockets stayed dead. `MPI_Ssend` to a neighbour that computes took 1.75 ms, against 0.35 to 0.5 |
 | [The survey and the shorter lease](one-controller.md) | 6 recorded jobs, all of which restarted | Right, as are 7 reproductions of old bugs of restarts |
 
@@ -49,5 +50,5 @@ We also guessed, wrongly, that a persistent alltoall could choose its algorithm 
 
 ## What was not tried
 
-The agent under ASan. Real machines, real delay (this kernel has no netem), and over 36 nodes. RDMA and GPU buffers with any of the new paths. A reader whose core a real-time rank takes. A front behind NAT, and the loss of a whole rack.
+Real machines, real delay (this kernel has no netem), and over 36 nodes. RDMA and GPU buffers with any of the new paths. A reader whose core a real-time rank takes. A front behind NAT, and the loss of a whole rack.
 Memory beyond the report's two peaks and the older checks' bounds. Jobs of over a few minutes. The changes to the recovery, none of which is in the product.
