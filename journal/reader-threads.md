@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Lanes](lanes.md) reach about 12 near machines whose ranks have cores of their own. From 64 or 255 machines one agent thread took in everything, at 0.7 and 0.6 of MPICH's rate,
+[Lanes](lanes.md) reach about 12 near machines whose ranks have cores of their own. From 64 or 255 machines one agent thread took in everything, at 0.77 and 0.66 of MPICH's rate,
 while the collector's seven neighbours waited. The target was twice MPICH's. The collector's own core allows about three times.
 
 Unless a table says otherwise, figures are from an idle Zen 3 of 32 cores. The collector's machine has 8 ranks on 8 of them, senders of one rank share the other 24, and a step brings 83 MB in results of 8 KiB. Every byte is checked.
@@ -45,7 +45,7 @@ The commit "Try reader threads in the agent, with switches" has these and their 
 | loans of 512 KiB | 3.1, 3.0 | | |
 | writes wait 100 µs for more | 3.1, 3.7 | | |
 | stores past the caches | 3.2, 3.2 | | |
-| long frames are not read into buffers of their own, which saves a copy | 3.3, 3.7 | | |
+| without stopping each read at a long frame's start, which had saved a copy | 3.3, 3.7 | | |
 | no wait for room | 3.2, 3.2 | | |
 | the agent does not move to an idle core | 3.2, 3.2 | | |
 
@@ -53,7 +53,7 @@ The readers were busy for only three cores' worth. They needed 1.35 cycles a byt
 **I had guessed that `MSG_MORE` would make the agent's writes cheap. It did not:** they still took it 0.3 cycles a byte, or 11 µs each, probably waiting for the socket's lock behind a reader. There is one for every 100 KB, since an agent that is never busy never merges them.
 So now the agent keeps a short write in memory, and the reader of that socket makes it before its read.
 
-With neighbours that compute for about half of the step, a step took 72 and 88 ms with the agent alone, and 47 and 51 with readers. These lost, or changed nothing:
+With neighbours that compute (`--home-compute 6000000`), a step took 72 and 88 ms with the agent alone, and 47 and 51 with readers. These lost, or changed nothing:
 
 | | ms |
 |---|---|
@@ -62,3 +62,39 @@ With neighbours that compute for about half of the step, a step took 72 and 88 m
 | three readers compete with the ranks that compute | 64, 51 |
 
 **On a host that other programs load, readers were worse than none:** 1.2 and 3.0 GB/s against 3.3 and 2.9, on a Zen 5 at a load of 100. One that loses its core holds up the whole inbox. So the agent pauses the sharing once readers have lost 8 ms, which gave 3.0.
+
+## Where it stands
+
+These are of the final form, in `main_job` with the options of the driver's `intake-*` cases. Runs with and without readers took turns, three times, on one build. Each cell has the median step of each run, in ms, of at most 40 steps.
+MPICH 4 had its best setting, and was the fastest of four peers at 8 KiB in an earlier sitting. A ratio is that of the medians.
+
+| Case | `--readers off` | readers | MPICH 4 | ratio | target |
+|---|---|---|---|---|---|
+| 8 KiB from 64 | 52.5, 53.3, 52.5 | 28.6, 27.1, 30.3 | 34.8, 39.2, 39.8 | 1.37 | 2, missed |
+| from 255 | 63.8, 60.5, 59.4 | 33.4, 30.5, 32.1 | 43.9, 49.2, 43.5 | 1.37 | 2, missed |
+| from 511 | | 39.7, 39.6, 43.4 | | 0.72 of our rate from 64 | 0.8, missed |
+| neighbours compute | 72.7, 71.1, 65.6 | 48.9, 46.1, 49.6 | 43.0, 38.4, 41.2 | 0.84 | 1.1, missed |
+| a few results are long | 57.0, 70.9, 57.6 | 35.6, 33.1, 32.7 | 40.8, 49.2, 46.1 | 1.39 | 2, missed |
+| results of 100 KiB | 42.7, 52.4, 43.6 | 29.7, 31.1, 34.1 | 30.1, 32.2, 30.8 | 0.99 | 1.5, missed |
+| the flood on 4 nodes, on lanes | 21.5, 20.0, 19.8 | 21.8, 19.8, 20.9 | | within the noise | no loss |
+| from 22, mostly on lanes | 15.7, 20.1, 18.9 | 20.8, 19.0, 16.1 | | likewise | |
+| the 99th percentile from 64, which here is the slowest step | 56, 58, 68 | 48, 35, 52 | 40, 42, 51 | 0.88 | |
+| from 255 | 68, 67, 66 | 56, 51, 52 | 51, 102, 48 | 0.97 | |
+
+| From 64, with one change | ms |
+|---|---|
+| the agent makes its short writes itself | 31.3, 30.0, 32.7 |
+| four readers at once | 29.5, 27.9, 28.4 |
+| twice the credit | 28.7, 28.4, 27.9 |
+| the agent does not move to an idle core | 28.6, 27.0, 28.9 |
+
+So the readers gain 1.85 times, of which the held writes are a tenth. **The agent's move has shown no gain.** It is meant for a collector that is not its machine's first rank, which was not measured; if it gains nothing there either, delete it.
+Nor has the wait for room shown any, since the inbox is seldom full at this rate. An overflow in every step, a paused relay and real machines were not timed.
+
+**I expected the final form to near the lanes' rate, and it is no faster than the first,** which took 27 ms in one run and 57 in another. Four readers do as well as six, and more credit changes nothing, so neither is the limit now. It has not been profiled. These are the leads:
+
+- **The senders.** Their ranks, agents and relays copy each byte five times or more on 24 shared cores, and a step includes their start and its sum. From 8 senders with cores of their own and no relay, readers reached 4.1 GB/s, against 3.3 from 64.
+- **The caches.** A lane reads 64 KiB at a time into a buffer that stays in place. A batch has up to 528 KiB in buffers that wander between cores, and reading and checking cost about twice what the lone agent pays.
+- **The writes.** Each costs about 20 µs on loopback. Acknowledgements could wait for the next credit.
+- **The slowest steps** take up to 1.7 times the median. The pause after lost time is a suspect: it began once or twice in many runs on the idle host.
+- **While the neighbours compute,** nothing is shared, and the agent still pays for a tag and a copy that MPICH does not. Only reading straight into the inbox would help there.
