@@ -14,7 +14,9 @@ enum class SpinEnd : std::uint8_t { kNews, kHasHelped, kTimeToSleep };
 bool agent_wants_core(const Attachment& attachment) {
   const std::int32_t core = sched_getcpu() + 1;
   shm::show_core(attachment.board().waits_on, core);
-  return attachment.segment().agent_may_wait_for(core);
+  const shm::Segment& segment = attachment.segment();
+  return segment.has_reader_on(core) || (attachment.facts().cores == shm::CoreSupply::kForRanks &&
+                                         segment.agent_may_wait_for(core));
 }
 
 SpinEnd spin_until(os::Spin& spin, LooseBinding& binding, FunctionRef<bool()> has_news,

@@ -369,11 +369,12 @@ class Segment {
   // `core` is as in `agent_runs_on`. An agent that the network has woken still seems asleep until
   // it has its core, and in a stop the whole job waits for that.
   bool agent_may_wait_for(std::int32_t core) const {
-    return agent().has_reader[unsigned(core - 1) % os::CpuSet::kCapacity].load(
-               std::memory_order_relaxed) ||
-           (facts().cores == CoreSupply::kForRanks &&
-            machine().agent_runs_on.load(std::memory_order_relaxed) == core &&
-            (!machine().agent_asleep.load() || agent().is_stopped()));
+    return machine().agent_runs_on.load(std::memory_order_relaxed) == core &&
+           (!machine().agent_asleep.load() || agent().is_stopped());
+  }
+  bool has_reader_on(std::int32_t core) const {
+    const unsigned cpu = static_cast<unsigned>(core - 1) % os::CpuSet::kCapacity;
+    return agent().has_reader[cpu].load(std::memory_order_relaxed);
   }
   // The processor on which that rank waits with nothing to read. It is a hint.
   std::optional<int> idle_cpu_of(std::int32_t index) const;
