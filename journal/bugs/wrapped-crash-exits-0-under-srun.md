@@ -8,7 +8,7 @@
 
 **Fix.** The kernel holds it (`launch/hosted/wrapper_stop.h`). The ranks of a machine alone have the writing end of a pipe. For each wrapper the agent opens a reader with `O_ASYNC`, whose signal is SIGSTOP.
 A dying process closes its files before its parent can learn of its death, so the last rank's wrapper stops first. The agent then traces one wrapper as before, and continues them all.
-A rank's forked children close the pipe, since they would otherwise keep it open. Other launchers listen for as long as the agent holds the ranks' output, and need none of this.
+A rank's forked children close the pipe, since they would otherwise keep it open. At a load of 200 a child had not run yet when its parent crashed, and `srun` exited with 0. So a wrapped rank's `fork` now waits for that, for up to 10 s, and the test delays the child. A rank that is killed within that wait, or that has a child of a bare `clone`, can still be hidden. Other launchers listen for as long as the agent holds the ranks' output, and need none of this.
 
 **Other ways.** A first trial armed each rank's socket to the agent. But `MPI_Finalize` shuts that socket too, so it stopped the wrappers of every sound job for a while. With the pipe, a sound job sends no signal.
 

@@ -9,6 +9,8 @@
 #include <csignal>
 #include <thread>
 
+#include "os/clock.h"
+#include "os/local_socket.h"
 #include "pmi/meeting.h"
 
 namespace sluice {
@@ -16,9 +18,36 @@ namespace {
 
 std::atomic<int> tether_number = -1;
 
-// A child that kept it would hide the rank's death until the rank's wrapper had exited.
+// A child that kept the tether would hide the rank's death until the rank's wrapper had exited. It
+// may wait long for a processor, so fork() returns only when it has said on these that it is rid of
+// it. A debugger may hold it for ever.
+constexpr Duration kLongestWaitForChild = std::chrono::seconds(10);
+thread_local int parents_end = -1;
+thread_local int childs_end = -1;
+
+void before_fork() {
+  int ends[2] = {-1, -1};
+  if (os::is_marked_as_ours(tether_number.load()))
+    socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends);
+  parents_end = ends[0];
+  childs_end = ends[1];
+}
+
+void await_child() {
+  if (parents_end < 0) return;
+  const int error = errno;
+  close(childs_end);
+  os::wait_for_input(parents_end, os::now() + kLongestWaitForChild);
+  close(parents_end);
+  errno = error;
+}
+
 void close_tether_in_child() {
   if (const int tether = tether_number.exchange(-1); os::is_marked_as_ours(tether)) close(tether);
+  if (parents_end < 0) return;
+  shutdown(childs_end, SHUT_WR);  // another thread's child may have a copy
+  close(childs_end);
+  close(parents_end);
 }
 
 }  // namespace
@@ -29,8 +58,9 @@ AgentLine::AgentLine(os::FileDescriptor socket, os::FileDescriptor tether, pid_t
       tether_(std::move(tether)),
       agent_(agent),
       guard_(std::move(guard)) {
+  if (!guard_) return;  // no wrapper could hide this rank's death
   tether_number.store(tether_.number());
-  pthread_atfork(nullptr, nullptr, close_tether_in_child);
+  pthread_atfork(before_fork, await_child, close_tether_in_child);
 }
 
 std::optional<char> AgentLine::last_word() const {

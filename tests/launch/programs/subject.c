@@ -319,7 +319,11 @@ int main(int argc, char** argv);
 
 static void* carry_on(void* argv) { exit(main(2, argv)); }
 
+/* As on a busy host, a forked child gets no processor before its parent goes on. */
+static void delay_child(void) { usleep(300000); }
+
 int main(int argc, char** argv) {
+  if (argc > 2 && strcmp(argv[1], "crash") == 0) pthread_atfork(NULL, NULL, delay_child);
   if (strcmp(argv[1], "exec") == 0) execv(argv[2], argv + 2);
   if (strcmp(argv[1], "stop-and-exec") == 0 && raise(SIGSTOP) == 0) execv(argv[2], argv + 2);
   if (strcmp(argv[1], "in-a-thread") == 0) {
