@@ -33,7 +33,7 @@ void before_fork() {
   childs_end = ends[1];
 }
 
-void await_child() {
+void wait_in_parent() {
   if (parents_end < 0) return;
   const int error = errno;
   close(childs_end);
@@ -60,7 +60,7 @@ AgentLine::AgentLine(os::FileDescriptor socket, os::FileDescriptor tether, pid_t
       guard_(std::move(guard)) {
   if (!guard_) return;  // no wrapper could hide this rank's death
   tether_number.store(tether_.number());
-  pthread_atfork(before_fork, await_child, close_tether_in_child);
+  pthread_atfork(before_fork, wait_in_parent, close_tether_in_child);
 }
 
 std::optional<char> AgentLine::last_word() const {
