@@ -90,3 +90,24 @@ So we timed about 1,270 of the release tests on a crowded host. They took 21,000
 
 **Where it stands.** In a fresh clone, on a host that others kept at a load of 60 to 130, the release tests took 196 s for those that need the whole machine, and 772 s for the other 1,571. All passed.
 The builds and the linter, which got little of that host, ended 9 minutes later. We had no idle host for a whole run.
+
+## Towards 30 minutes
+
+**The problem.** `.ci/run` took 38 to 52 minutes, and its first failing phase hid all later ones. A release build alone costs 51 minutes of processor time, which is 127 s on 32 cores.
+
+| Change | Gain by itself |
+|---|---|
+| ccache is installed, and hashes no path of the checkout | A release build in a second checkout takes 13 s with 8 jobs, and not 127 with 32. The first build after a change to a common header gains nothing |
+| Three release tests run for two cores | Not measured by itself. The launcher's 468 tests held 391 s of all 32 places, in a phase of 870 s, and nearly all of that asleep |
+| Every phase runs, and the end lists them with their times | None in time; one run shows every failure |
+| `make test-quick` also runs 2,000 seeds, and the C++ linters on what has changed | None; it is the gate between merges |
+
+**Wrong guesses.**
+
+- *Precompiled headers.* With fmt, JSON and the standard library precompiled, four files of `launch/` took 11.9, 8.5, 2.1 and 10.5 s, against 12.7, 9.6, 2.4 and 9.3. Most of their time goes
+  into instantiating and optimising templates. That is not worth a file of 118 MB for each build, which clang-tidy cannot read.
+- *Two release tests for each core.* The phase took 646 s at a load of 130 to 210 from other work, against 870 s with one at a load of 100 to 150. But all 100 resets of `fault.large_messages.OnlyDelay.resets` then missed
+  the messages that they should hit: its steps took 225 ms and not 45. At a lower load it lost 16 and 23 connections, and `1a9e84fc` 16 and 18. The test is unchanged, and still leaves that to chance.
+
+**Left to try.** fmt's header-only form costs each file of `launch/` 1.4 to 3.5 s, but compiling it once needs a list of instantiations that differs between its versions. Under ASan the launcher's tests hold
+375 s of all places too; more at once is not safe there while three tests of `fault.fence` fail on a crowded host, as they did again at loads of 180 and more.
