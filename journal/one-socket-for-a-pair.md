@@ -47,8 +47,33 @@ With one rank on a machine, a lane is a socket for a pair. So the gap is in what
 
 An independent tester also found a loss. An `MPI_Ssend` to a neighbour that has posted its receive and computes took 1.75 ms in place of 0.35, probably because the sockets' watcher stays off for 2 ms.
 
+## Where the gap is
+The same code, with switches that each take one cost away. They are unsafe, and only bound a gain. A Zen 3, run as above, with one rank on each node. Single runs differ by 10 to 30%, so only the tags and the last two rows stand out.
+
+| µs | ping-pong, 8 B | 8 KiB | a sum, 16 ranks | a step, 16 KiB | 64 KiB | 256 KiB |
+|---|---|---|---|---|---|---|
+| without the socket | 9.8 | 15.0 | 92 | 299 | 603 | 1,549 |
+| with it | 10.2 | 19.7 | 114 | 321 | 538 | 1,466 |
+| no lanes to poll | 10.5 | 19.3 | 109 | 314 | 524 | 1,472 |
+| **no tags** | 10.9 | 15.2 | 110 | 280 | 432 | 1,171 |
+| no `fcntl` to check a descriptor before its use | 10.2 | 19.1 | 101 | 309 | 532 | 1,464 |
+| no flight limit and no quick acknowledgements | 9.0 | 18.2 | 106 | 311 | 541 | 1,439 |
+| none of our options for a rank's socket | 11.4 | 20.0 | 107 | 318 | 547 | 1,540 |
+| those five together | 10.4 | 13.6 | 98 | 248 | 380 | 1,011 |
+| MPICH | 8.1 | 11.7 | 58 | 193 | 330 | 820 |
+
+Spinning on epoll in place of the sockets themselves took the ping-pong of 8 B to 13.3 µs, and changed nothing else. With all 32 cores, so that agents had their own, the sum took 93, 101, 100 and 58 µs
+without the socket, with it, with the five switches, and on MPICH. So the agents' share of the cores is not the cause.
+
+- **Tags are the largest single cost:** a third of the gap at 16 KiB, and half from 64 KiB on.
+- **The sum stays 40 µs behind with every switch on,** which is most of what then remains at 16 and 64 KiB. One message is only 2 µs behind. So we suspect its algorithm for one rank on each machine, but have not tested that.
+
+The next attempt should begin with those two, which need no new path. Then measure this one again, since it has less to gain than it seemed.
+
 ## What it lacks
 - A gain.
-- Four of 100,000 simulated jobs were "busy, but got nowhere". All others passed.
-- Of 33 tests of connections on real processes, three failed. One had a stale program. Two of `BehindAFirewall` expect each machine to have dialled. Most of the suite, the sanitizers, the fuzzers and the linters have not seen it.
+- Four of 100,000 simulated jobs were "busy, but got nowhere". `PacketStream::start_timers` takes the minimum for `give_back_at_`, which undoes its rest during a stop. If it sets that time only when it is `kNever`, those four pass, and so did 40,000 further seeds. The commit lacks that line.
+- `forget_connections` in `test_large_messages.py` expects each machine to have dialled. It must skip one that has not.
+- With the second change, about 90 tests on real processes have passed: connections, conversations, large messages under faults, and deadlocks. The simulator caught the two new planted bugs. Most of the suite, the sanitizers, the fuzzers and the linters have not seen it.
 - The manual page lacks `--direct-packets`, and the changed tests have no rows or review.
+- A lost last segment is not nudged on it. `kAnswer` can serve as the filler.
