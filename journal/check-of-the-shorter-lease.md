@@ -7,14 +7,14 @@ A tester who wrote none of [the changes to restarts](one-controller.md) tried th
 Of the 81 of wrong answers and lost jobs, 79 are right, the five new losses among them. They ran with `SLUICE_OUTPUT_IS_LOG=1`. The same two show as [before](check-of-the-wrong-answers.md):
 the known issue of a collected filter, and the outdated filter with `--restarts`. Without that variable the second cannot be set up, since such a job is refused with 2.
 
-## Open: a sound machine loses its seat
+## Fixed: a sound machine loses its seat
 
 Take `--join --restarts 3` with four machines and one spare. Stop machines 0 and 3 and cut them off, and wake both after 55 to 62 s.
 In 6 of 12 jobs `lost_machines` named the sound machine 2, and the spare took its seat, while 0 and 3 kept theirs. At `1a9e84fc` that happened in 0 of 11, and here in none of 3 with a freeze of 40 to 42 s.
 The jobs finished rightly. But the manual says that survivors keep their ranks, and so their local files.
 
 The first guess was the survey. But the restart came under a second after the waking, and a missed knock takes 2.5 s.
-From reading alone: the woken keeper 0 plans before keeper 2 has called it again, and `is_any_machine_in_doubt` counts its own pause as the other's silence. `Regrouping::advance` does not reset `leading_since_` after a pause.
+From reading alone: the woken keeper 0 plans before keeper 2 has called it again, and `is_any_machine_in_doubt` counts its own pause as the other's silence. `Regrouping::advance` did not reset `leading_since_` after a pause. [That was the cause](bugs/woken-keeper-unseats-a-sound-machine.md).
 
 ## What held
 

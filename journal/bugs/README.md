@@ -137,6 +137,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [The report blamed a sender for a collector that was cut off](cut-collector-gets-a-sender-blamed.md) | K109 | fixed |
 | [A parent that is cut off with the collector gets a sound machine blamed](cut-parent-blames-a-sound-child.md) | K75 | fixed |
 | [A window showed bytes that had not been authenticated](damaged-bytes-show-in-a-window.md) | K82 | fixed |
+| [A keeper that woke gave a sound machine's seat to a spare](woken-keeper-unseats-a-sound-machine.md) |  | fixed |
 | [Under Slurm, a dead spare failed the start](dead-spare-fails-the-start.md) |  | fixed |
 | [A dead spare turned Slurm's SIGTERM into lost machines](dead-spare-turns-sigterm-into-lost-machines.md) |  | fixed |
 | [The deadlock notice denied that a larger pool would help](deadlock-notice-denies-that-a-pool-helps.md) |  | fixed |

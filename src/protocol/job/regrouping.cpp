@@ -261,7 +261,7 @@ void Regrouping::advance(Time now) {
   const Duration limit = config_.silence_limit.deadline();
   // The others may have gone on without us, and have not counted on a grace that begins only now.
   if (const Duration pause = now - std::exchange(last_awake_, now); pause > limit) {
-    waiting_since_ = now;
+    waiting_since_ = leading_since_ = now;
     if (own_.phase == Phase::kRunning) {
       port_.fail_attempt(launchers_failure(
           fmt::format("machine {} was stopped for {:.1f} s", own_machine(), in_seconds(pause)),

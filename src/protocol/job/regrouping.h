@@ -203,7 +203,7 @@ class Regrouping {
   Time accepted_at_{};
   Time settled_at_{};  // in plan_: when we adopted it, or last waited for all to accept it
   Time backed_at_ = Time::min();  // when plan_ was last known to be so
-  Time leading_since_;            // when we last heard a lower keeper
+  Time leading_since_;            // when we last heard a lower keeper, or woke from a long pause
   Time last_awake_;
   Time waiting_since_;
   Time failed_at_ = kNever;  // when we last learned that an attempt had

@@ -53,6 +53,26 @@ TEST(Regrouping, AnEarlierShortCutDoesNotHideWhoWasCutOff) {
   EXPECT_EQ(keeper.plan().losses[0].machine, 1);
 }
 
+// After the pause, keeper 2 calls again two seconds later than the others.
+TEST(Regrouping, ItsOwnPauseIsNotTheSilenceOfAnother) {
+  IdlePort port;
+  const Time start = Time{} + 1h;
+  Regrouping keeper({.machines = 3, .spares = 1, .restarts = 1, .grace = 10s}, port, start);
+  keeper.set_card("card");
+  for (seconds age = 0s; keeper.plan().attempt < 1 && age < 200s; ++age) {
+    if (age == 5s) keeper.on_ended(Outcome::of({.blame = Blame::on_rank()}), start + age);
+    if (age >= 5s && age < 100s) continue;
+    Standing echo = keeper.standing();
+    for (echo.keeper = 1; echo.keeper < 4; ++echo.keeper) {
+      if (echo.keeper != 2 || age < 100s || age >= 102s)
+        keeper.on_heard(echo, nullptr, start + age);
+    }
+    keeper.advance(start + age);
+  }
+  ASSERT_EQ(keeper.plan().attempt, 1);
+  EXPECT_EQ(keeper.plan().roster, (std::vector<KeeperId>{0, 1, 2}));
+}
+
 // Keeper 0 of three machines and two spares. The others repeat what it says, and machine 2 is lost.
 TEST(Regrouping, WaitsForAMachineThatPausesAsTheRestartIsDue) {
   IdlePort port;
