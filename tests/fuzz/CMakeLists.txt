@@ -15,6 +15,6 @@ target_link_libraries(segment_fuzzer PRIVATE sluice_agent sluice_rank)
 set(launch ${PROJECT_SOURCE_DIR}/src/launch)
 file(GLOB join_sources CONFIGURE_DEPENDS ${launch}/join/*.cpp ${launch}/net/*.cpp)
 target_sources(join_fuzzer PRIVATE ${join_sources} ${launch}/option_values.cpp
-                                   ${launch}/address_book.cpp)
+                                   ${launch}/address_book.cpp ${launch}/host_cores.cpp)
 target_compile_definitions(join_fuzzer PRIVATE SLUICE_VERSION="${PROJECT_VERSION}")
 target_link_libraries(join_fuzzer PRIVATE sluice_os nlohmann_json::nlohmann_json)

@@ -95,7 +95,8 @@ TEST(BlocksBesideACensus, ArriveWhateverEachEndTakesTheLengthToBe) {
       }
       std::vector<std::size_t> expected = sent;
       for (int change = 0; change < mistakes; ++change) {
-        (change % 2 == seed % 3 % 2 ? expected : sent)[random() % sent.size()] = random() % 2;
+        const bool is_expected = change % 2 == static_cast<int>(seed % 3 % 2);
+        (is_expected ? expected : sent)[random() % sent.size()] = random() % 2;
       }
       ASSERT_NO_FATAL_FAILURE(run_uneven(
           job, [&](int source, int target) { return sent[source * ranks + target]; },
