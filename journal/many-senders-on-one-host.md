@@ -60,6 +60,6 @@ A rendezvous costs the peers too: with theirs, MPICH took 321 ms at 100 KiB and 
 ## What it does not show
 
 - Loopback charges much of a receive to the sender's core. A real card charges it to the collector's machine.
-- In `intake-64-paused` the relay is a sender too, so the longest step holds nearly the whole pause in any case. Only what exceeds 500 ms is Sluice's.
+- In `intake-64-paused` the relay is a sender too, so the longest step holds nearly the whole pause in any case. At `dffdc693` it was 504, 510 and 511 ms.
 - The wave solver's digest is compared between libraries. It is not held against a known solution.
 - Machines under another launcher still count as alone on their host.

@@ -25,6 +25,21 @@ If something was lost, that segment arrives behind a gap, the receiver's kernel 
 - **Nothing is added to a queue.** There is no nudge while the socket has unsent bytes, or while its smoothed round trip exceeds twice the least by 4 ms.
 - **One nudge is enough,** since it exposes any loss before it. More follow, at doubling intervals, only while the kernel says that it is repairing.
 
+## What the lanes' nudge gains by itself
+
+Three runs of each in turn at `dffdc693`, on an idle host of 32 cores, in µs a step. Without nudges is the same build with a budget that stays empty. The second turn was disturbed by the host.
+
+| | without nudges | with | MPICH 4 | Open MPI 4 | against the better peer | target |
+|---|---|---|---|---|---|---|
+| `loss-0.1` | 768, 678, 727 | 588, 713, 574 | 795, 1,023, 864 | 837, 831, 978 | 1.42 | 1.4 |
+| `loss-1` | 2,159, 2,496, 2,429 | 760, 1,046, 799 | 3,886, 3,608, 3,324 | 3,671, 4,212, 3,697 | 4.5 | 3 |
+| `loss-1-16-nodes` | 4,020, 6,542, 4,927 | 1,328, 2,509, 1,519 | | | | |
+| `loss-1-128k` | 8,343, 10,072, 7,395 | 7,236, 9,584, 8,016 | | | | |
+| `stencil-4-light`, no loss | 384, 513, 368 | 376, 622, 372 | | | | |
+
+The p99 step at 0.1% fell from 7.2 ms to 1.0. **The 1.42 has no margin:** against MPICH's 724 of the first table it would be 1.23. Halos of 128 KiB gain nothing, since their connections have no nudge,
+and they stay behind the peers' 5,900. The lower timeout by itself changed nothing that these runs can show. The 100 µs and the 4,000 were estimated, and not tuned.
+
 ## Where it runs
 
 | Path | Its nudge | State |
@@ -50,5 +65,6 @@ Sockets also keep the system's `tcp_rto_min_us` now if it is below our 20 ms. We
 
 ## What it cannot do
 
+- It lets no more be in flight on a slow link. That was not tried; [the flight limit](flight-limit.md) has the earlier trials.
 - If the congestion window is full, no nudge leaves. After a few losses Reno's window is a few segments, so long messages still meet the timer.
 - The smoothed round trip also grows with delayed acknowledgements. A connection that is written once in tens of milliseconds may thus seem to have a queue, and get no nudges.
