@@ -120,6 +120,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [cost-of-the-fixes](cost-of-the-fixes.md) | the main job of 0.2.0 against `bed7af62` |
 | [check-of-the-wrong-answers](check-of-the-wrong-answers.md) | what an independent tester found in the fixes of 0.2.0's wrong answers |
 | [check-of-the-shorter-lease](check-of-the-shorter-lease.md) | what an independent tester found in the restarts with a lease of 22 s |
+| [readers-carriers-and-nudges-together](readers-carriers-and-nudges-together.md) | what they give against MPICH and against 0.2.0, and two costs |
 | [check-of-the-timestep](check-of-the-timestep.md) | what an independent tester found in carriers, a collector's long messages, readers and nudges |
 | [last-check](last-check.md) | what independent testers found in 0.2.0 after its last fix |
 | [speed-of-the-second-release](speed-of-the-second-release.md) | the final code against the first release, the first version, the floor and four peers; every run, and each target as met or missed |

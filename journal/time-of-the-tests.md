@@ -109,5 +109,11 @@ The builds and the linter, which got little of that host, ended 9 minutes later.
 - *Two release tests for each core.* The phase took 646 s at a load of 130 to 210 from other work, against 870 s with one at a load of 100 to 150. But all 100 resets of `fault.large_messages.OnlyDelay.resets` then missed
   the messages that they should hit: its steps took 225 ms and not 45. At a lower load it lost 16 and 23 connections, and `1a9e84fc` 16 and 18. The test is unchanged, and still leaves that to chance.
 
-**Left to try.** fmt's header-only form costs each file of `launch/` 1.4 to 3.5 s, but compiling it once needs a list of instantiations that differs between its versions. Under ASan the launcher's tests hold
+**Where it stands.** A whole run of `4ac9f223` in a fresh clone, on an idle host with a mostly warm cache, passed in 33.5 minutes. **So the aim of 30 is missed.**
+
+| Phase | release, whole machine | other release | ASan, whole machine | other ASan | TSan | newest GCC | ARM |
+|---|---|---|---|---|---|---|---|
+| Seconds | 191 | 501 | 123 | 593 | 250 | 81 | 227 |
+
+**Left to try.** ARM and the newest GCC could run beside TSan's tests. fmt's header-only form costs each file of `launch/` 1.4 to 3.5 s, but compiling it once needs a list of instantiations that differs between its versions. Under ASan the launcher's tests hold
 375 s of all places too; more at once is not safe there while three tests of `fault.fence` fail on a crowded host, as they did again at loads of 180 and more.
