@@ -1,15 +1,10 @@
-// All that the launcher does for libsluice-checkpoint. Each machine has one desk (see
+// What the launcher posts for libsluice-checkpoint. Each machine has one desk (see
 // checkpoint/store/desk.h), which the processes that it forks share. Without one these do nothing.
 #pragma once
 
 #include "launch/run_options.h"
 
 namespace sluice::launch {
-
-// In the user's own command, so that a rerun can be told from another job.
-void name_launch_for_checkpoints(RunOptions& options);
-// Under `--join` each machine has drawn a run of its own. `origin` is the same on all of them.
-void share_run_for_checkpoints(RunOptions& options, const std::string& origin);
 
 // In the process that outlives a machine's attempts. `position` is its keeper's number.
 void open_checkpoint_desk(std::int32_t position);
@@ -25,6 +20,11 @@ void post_drained();
 void post_stopping();
 // So it may be after SIGUSR1 or SIGUSR2, with which a scheduler warns of its limit.
 void post_user_signal(int signal);
+// No attempt will follow this one, so its next commit is the last, even during a drain.
+void post_ending();
+// How many more machines the job could replace.
+void post_spares_left(std::int32_t spares);
+void post_deadline(Time at);
 
 // With the whole job's exit code. It removes the local copies of a job that has finished.
 void close_checkpoint_desk(int exit_code);

@@ -14,7 +14,7 @@ namespace sluice::checkpoint {
 namespace {
 
 Time deadline_of(const Desk* desk) {
-  Time deadline = desk ? desk->deadline : kNever;
+  Time deadline = desk ? desk->deadline.load() : kNever;
   const std::int64_t left =
       number_in(variable("SLURM_JOB_END_TIME")).value_or(0) - std::time(nullptr);
   // One that has passed has been extended.

@@ -17,19 +17,20 @@ inline constexpr const char* kLaunchVariable = "SLUICE_LAUNCH";  // COMMAND'S DI
 
 struct Desk {
   enum class Work : std::uint8_t { kUnfinished, kRunning, kFinished };
-  static constexpr std::uint64_t kThisLayout = 0x32'4b53'4544'4c53;
+  static constexpr std::uint64_t kThisLayout = 0x33'4b53'4544'4c53;
 
   // The launcher writes these.
   std::uint64_t layout = kThisLayout;
   std::int32_t position = 0;
   std::int32_t attempt = -1;
   std::int32_t seated_since = 0;
-  std::int32_t spares_left = 0;
+  std::atomic<std::int32_t> spares_left = 0;
   bool is_local_node = false;
-  Time deadline = kNever;
+  std::atomic<Time> deadline = kNever;
   std::atomic<bool> is_leaving = false;
   std::atomic<bool> is_drained = false;  // and so its notice is no part of a stop
   std::atomic<bool> is_stopping = false;
+  std::atomic<bool> is_ending = false;  // no attempt will follow
   std::atomic<std::uint32_t> sigusr1s = 0;
   std::atomic<std::uint32_t> sigusr2s = 0;
 
