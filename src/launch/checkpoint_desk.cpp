@@ -31,7 +31,7 @@ std::string seat_at_checkpoint_desk(const RunOptions& options, Time time_limit_a
     desk->spares_left = options.restarts_used < options.restarts ? options.spares_left : 0;
     desk->is_local_node = options.has_local_nodes();
     desk->deadline = time_limit_at;
-    desk->is_stopping = false;
+    desk->is_stopping = desk->has_rank_had_sigterm = false;
     desk->work = Desk::Work::kUnfinished;
   }
   return fmt::format("{}={}", checkpoint::kDeskVariable, desk ? segment : -1);

@@ -34,7 +34,10 @@ struct Desk {
   std::atomic<std::uint32_t> sigusr1s = 0;
   std::atomic<std::uint32_t> sigusr2s = 0;
 
+  std::atomic<bool> has_rank_had_sigterm = false;  // any rank writes this, in the latest attempt
+
   // The machine's first rank writes these, and may be killed at any point.
+  std::atomic<bool> shares_every_commit = false;  // so no local copy is ever the only one
   std::atomic<std::uint64_t> job = 0;
   std::atomic<Work> work = Work::kUnfinished;
   std::array<char, 2048> shelf{};   // its path; valid unless the work is unfinished
