@@ -1,6 +1,7 @@
 """Images many shots, each on one rank, and keeps the finished ones through lost machines.
 
-    sluice run -n 8 --local-nodes 4 --restarts 3 --spares 1 python3 examples/shot_farm.py [SHOTS]
+    sluice run -n 8 --local-nodes 4 --restarts 3 --spares 1 --output-is-log \\
+        python3 examples/shot_farm.py [SHOTS]
 """
 
 from __future__ import annotations

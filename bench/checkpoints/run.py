@@ -171,7 +171,8 @@ def run_through_losses(options: argparse.Namespace) -> None:
     chance = random.Random(options.seed)
     program = [options.build / "bench/main_job", "--steps", 100_000_000, "--late-every", 0,
                "--rest-ms", options.rest_ms, "--checkpoint", options.bytes[0]]
-    words = ["--restarts", 10_000, "--spares", options.machines - 1, "--grace", 25, *program]
+    words = ["--restarts", 10_000, "--spares", options.machines - 1, "--grace", 25,
+             "--output-is-log", *program]
     count = 2 * options.machines - 1
     costs: dict[str, list[float]] = {"loss": [], "notice": []}
     with machines(options, count) as rig:

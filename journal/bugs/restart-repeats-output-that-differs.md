@@ -13,6 +13,6 @@ Anything else is refused before a rank runs, so the user learns it in the first 
 
 **Cost.** `sluice run --restarts 1 ./app > log` needs one more word. Whoever [picks results out of a log](filter-behind-2-to-1-counts-twice.md) gets those of every attempt, with Sluice's line about the restart between them.
 
-**The same mistake elsewhere.** An inherited file that is only written, as in `3> results`, also holds all attempts. There the program has the file itself, and can truncate it or seek in it.
+**Later.** The inference from `2>&1` was wrong too, and [has been dropped](filter-behind-2-to-1-counts-twice.md). That fix also covers inherited files, as in `3> results`.
 
 **Test.** `tests/launch/restarts/test_output_is_log.py`.

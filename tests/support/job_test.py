@@ -66,6 +66,8 @@ def sluice_run(program, *arguments, **options):
     command = [SLUICE, "run"]
     if "join" in options:
         options.setdefault("job_name", "test")
+    if options.get("restarts"):
+        command.append("--output-is-log")
     for name, value in options.items():
         if value is not None:
             command += ["-n" if name == "ranks" else "--" + name.replace("_", "-"), value]

@@ -31,12 +31,6 @@ bool output_and_error_are_one_file() {
   return output.st_dev == error.st_dev && output.st_ino == error.st_ino;
 }
 
-bool is_output_a_log() {
-  struct stat output {};
-  return fstat(STDOUT_FILENO, &output) == 0 &&
-         (S_ISCHR(output.st_mode) || output_and_error_are_one_file());
-}
-
 LineSink::LineSink() {
   pthread_mutexattr_t attributes;
   pthread_mutexattr_init(&attributes);

@@ -15,9 +15,6 @@ int write_all(int fd, std::string_view text);
 // Whether our standard output and error must share a sink.
 bool output_and_error_are_one_file();
 
-// Whether our standard output is a device, such as a terminal, or is mixed with our errors.
-bool is_output_a_log();
-
 // Lives in shared memory. Two descriptors for one file must share one sink.
 class LineSink {
  public:
