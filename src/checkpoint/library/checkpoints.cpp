@@ -46,7 +46,7 @@ const char* Checkpoints::restore() {
   catch_signals();
   votes_.finish();
   finish_sharing();
-  sweeper_.finish();
+  sweeper_.wait();
   draft_.reset();
   has_restored_ = false;
   checkpoint::restore(job_, sharing_ ? &*sharing_ : nullptr);
@@ -128,7 +128,7 @@ const char* Checkpoints::begin() {
   }
   const Stamp stamp{job_.ledger.epoch, ++last_number_, job_.ledger.newest.lineage};
   const Piece own = job_.own_piece(stamp);
-  sweeper_.finish();
+  sweeper_.wait();
   try {
     team_.do_together([&] {
       // The folder may have been wiped, as by a clean-up at somebody's logout.
@@ -221,7 +221,6 @@ void Checkpoints::make_whole(const Stamp& stamp, const std::vector<RankId>& hold
   }));
   team_.do_together([&] { job_.publish(next); });
   note_sizes(sizes);
-  if (sharing_) trouble_of([&] { sharing_->note_first_commit(next); });  // its copy will tell
 }
 
 // The first machines to get SIGTERM cannot tell their eviction from a stop of the whole job, or
@@ -250,8 +249,10 @@ void Checkpoints::share(const Ballot& result, bool is_last) {
         stamp.number, job_.local.path().parent_path().native(),
         is_alone ? "this machine" : "these machines"));
   }
+  trouble_of([&] { sharing_->note_first_commit(job_.ledger); });  // its copy will tell
   const bool is_awaited = is_last || job_.shares_every_commit();
-  if (is_awaited || result.is_sharing == 0) finish_sharing();
+  if (!is_awaited && result.is_sharing != 0) return;
+  finish_sharing();
   if (is_awaited || sharing_->is_turn_of(stamp)) sharing_->start(stamp);
   if (!is_awaited) return;
   if (const std::string trouble = sharing_->finish(); !trouble.empty()) {
@@ -274,7 +275,8 @@ void Checkpoints::finish_sharing() {
 void Checkpoints::sweep() {
   const Stamp being_shared = sharing_ ? sharing_->in_progress() : Stamp{};
   const Share share = job_.share();
-  sweeper_.start([this, ledger = job_.ledger, being_shared, share, last = last_number_ - !!draft_] {
+  sweeper_.start([this, ledger = job_.ledger, being_shared, share,
+                  last = last_number_ - !!draft_](Chore::ShowProgress) {
     for (const Stamp& each : job_.local.stamps()) {
       const bool is_later_draft = each.epoch == ledger.epoch && each.number > last;
       if (!is_later_draft && may_delete_locally(each, ledger, being_shared))
@@ -303,7 +305,7 @@ void Checkpoints::on_finalize() {
     finish_sharing();
   }
   if (sharing_) sharing_->wait_for_removals();
-  sweeper_.finish();
+  sweeper_.wait();
   catch_signals();
   const bool is_unfinished = team_.any(may_be_stopping_early()) || result.is_stopping != 0 ||
                              result.is_leaving != 0 || !has_restored_;

@@ -138,12 +138,19 @@ class Restore {
     on_each_shelf([&](const Shelf& shelf) { read(shelf, local); });
     use_shared_folder([&] { sharing_->claim(!evidence_.is_remembered()); });
     use_shared_folder([&] {
-      shared_.emplace(sharing_->shelf());
-      if (job_.is_first_on_machine())
-        check_call(access(shared_->path().c_str(), W_OK), "see rank 0's folder", shared_->path());
+      if (!job_.is_first_on_machine()) return;
+      sharing_->reach([](const Shelf& there) {
+        check_call(access(there.path().c_str(), W_OK), "see rank 0's folder", there.path());
+      });
       if (team_.rank() != 0) return;
-      read(*shared_, shared);
-      take_at_their_word(*shared_, shared);
+      const Shelf::Ledgers found = sharing_->reach([](const Shelf& there) {
+        Shelf::Ledgers all = there.ledgers();
+        take_at_their_word(there, all.readable);
+        return all;
+      });
+      shared = found.readable;
+      has_damage |= found.has_damage;
+      shared_.emplace(sharing_->shelf());
     });
     evidence_.local = team_.gather(local);
     evidence_.shared = team_.gather(shared);

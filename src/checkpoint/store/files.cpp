@@ -18,9 +18,12 @@ void check_call(long result, const char* doing, const Path& path) {
                           fmt::format("cannot {} {}", doing, path.native()));
 }
 
-// O_NONBLOCK, since a pipe in a file's place would make us wait for ever.
+// O_NONBLOCK, since a pipe in a file's place would make us wait for ever. Only a regular file then
+// gives EWOULDBLOCK: a file server has a lease on it, which the kernel takes back in time.
 os::FileDescriptor open_file(const Path& path, int flags, unsigned mode) {
   os::FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC | O_NONBLOCK, mode));
+  if (!file && errno == EWOULDBLOCK)
+    file = os::FileDescriptor(TEMP_FAILURE_RETRY(open(path.c_str(), flags | O_CLOEXEC, mode)));
   check_call(file.get(), "open", path);
   return file;
 }
@@ -65,6 +68,10 @@ void publish_record(const Path& path, Sync sync) {
 
 void make_folder(const Path& path) {
   if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) check_call(-1, "make", path);
+}
+
+void sync_file(const Path& path) {
+  check_call(fsync(open_file(path, O_RDONLY).get()), "write", path);
 }
 
 // Some file systems cannot, and need not.

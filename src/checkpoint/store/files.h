@@ -28,6 +28,7 @@ void draft_record(const Path& path, std::string_view record, Sync sync);
 void publish_record(const Path& path, Sync sync);
 
 void make_folder(const Path& path);  // it may exist already
+void sync_file(const Path& path);
 void sync_folder(const Path& path);
 std::vector<std::string> names_in(const Path& folder);  // none if there is no such folder
 void remove_tree(const Path& path);

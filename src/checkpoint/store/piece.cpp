@@ -7,8 +7,6 @@
 
 #include <algorithm>
 
-#include "base/function_ref.h"
-
 namespace sluice::checkpoint {
 namespace {
 
@@ -184,7 +182,7 @@ void PieceWriter::finish(const Digest& digest) {
         check_call(chmod(path.c_str(), entry.mode), "write", path);
     }
   } else if (piece_.sync == Sync::kYes) {
-    check_call(fsync(open_file(contents, O_WRONLY).get()), "write", contents);
+    sync_file(contents);
     sync_folder(piece_.checkpoint.parent_path());
   }
   manifest_.digest = digest;
@@ -204,11 +202,18 @@ void verify(const Piece& piece, RankId ranks) {
   reader.expect(manifest.digest);
 }
 
-void copy(const Piece& from, const Piece& to, RankId ranks) {
+// It syncs as it goes, or a file server would stand still for all of it at the end.
+void copy(const Piece& from, const Piece& to, RankId ranks, FunctionRef<void()> on_progress) {
+  constexpr int kChunksBetweenSyncs = 16;
   const Manifest manifest = from.read_manifest(ranks);
   PieceReader reader(from, manifest);
   PieceWriter writer(to, manifest);
-  read_through(reader, manifest.bytes(), [&](ConstBytes bytes) { writer.write(bytes); });
+  int chunks = 0;
+  read_through(reader, manifest.bytes(), [&](ConstBytes bytes) {
+    writer.write(bytes);
+    if (++chunks % kChunksBetweenSyncs == 0) sync_file(to.contents());
+    on_progress();
+  });
   reader.expect(manifest.digest);
   writer.finish(manifest.digest);
 }

@@ -2,6 +2,7 @@
 // A piece is whole once it has a manifest.
 #pragma once
 
+#include "base/function_ref.h"
 #include "checkpoint/store/files.h"
 #include "checkpoint/store/format.h"
 
@@ -74,6 +75,6 @@ class PieceWriter {
 Digest digest_of(const Piece& piece, const Manifest& manifest);
 // These read all of it, and throw if it is not whole.
 void verify(const Piece& piece, RankId ranks);
-void copy(const Piece& from, const Piece& to, RankId ranks);
+void copy(const Piece& from, const Piece& to, RankId ranks, FunctionRef<void()> on_progress);
 
 }  // namespace sluice::checkpoint
