@@ -6,7 +6,9 @@
 
 from __future__ import annotations
 
+import contextlib
 import hashlib
+import shutil
 import sys
 
 import numpy as np  # type: ignore[import-not-found]
@@ -26,6 +28,17 @@ def image_of(shot: int) -> np.ndarray:
     return np.asarray(np.fft.irfft(spectrum) * 1e6, dtype=np.int64)
 
 
+def save(rounds_done: int, image: np.ndarray) -> None:
+    """The library prints why a checkpoint has failed, and the one before is still good."""
+    with contextlib.suppress(sluice_checkpoint.Error):
+        folder = sluice_checkpoint.begin()
+        try:
+            np.savez(folder / "stack.npz", rounds_done=rounds_done, image=image)
+        except OSError:
+            shutil.rmtree(folder)  # which fails the commit on all ranks
+        sluice_checkpoint.commit()
+
+
 def main(shots: int) -> None:
     world = MPI.COMM_WORLD
     rounds_done, image = 0, np.zeros(SAMPLES, np.int64)
@@ -41,8 +54,7 @@ def main(shots: int) -> None:
             image += image_of(shot)
         rounds_done += 1
         if sluice_checkpoint.due():
-            np.savez(sluice_checkpoint.begin() / "stack.npz", rounds_done=rounds_done, image=image)
-            sluice_checkpoint.commit()
+            save(rounds_done, image)
 
     world.Allreduce(MPI.IN_PLACE, image)
     if world.rank == 0:

@@ -17,9 +17,17 @@ Team* team = nullptr;
 Checkpoints* checkpoints = nullptr;
 pid_t rank_process = 0;
 
+int end_job(const FatalRefusal& refusal) {
+  team->say(refusal.what());
+  MPI_Barrier(team->comm());
+  return MPI_Abort(MPI_COMM_WORLD, 1);
+}
+
 int on_finalize(MPI_Comm, int, void*, void*) try {
   checkpoints->on_finalize();
   return MPI_SUCCESS;
+} catch (const FatalRefusal& refusal) {
+  return end_job(refusal);
 } catch (const MpiError& error) {
   return error.code;
 }
@@ -66,6 +74,8 @@ int enter(const char* name, const void* result, Call call) try {
   if (!checkpoints) start();
   call();
   return MPI_SUCCESS;
+} catch (const FatalRefusal& refusal) {
+  return end_job(refusal);
 } catch (const Refusal& refusal) {
   const std::string line = fmt::format("{} failed: {}", name, refusal.what());
   team->say(line);

@@ -2,12 +2,16 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
 #include <thread>
 
+#include "checkpoint/library/copies.h"
 #include "checkpoint/library/exchange.h"
 #include "checkpoint/library/restore.h"
 #include "checkpoint/library/signals.h"
+#include "checkpoint/library/unreceived.h"
 #include "checkpoint/rules/choice.h"
+#include "checkpoint/store/draft.h"
 #include "os/clock.h"
 
 namespace sluice::checkpoint {
@@ -23,16 +27,18 @@ Time deadline_of(const Desk* desk) {
   return deadline;
 }
 
-std::uint64_t growth_by_copies(const Job& job, const std::vector<std::uint64_t>& sizes,
-                               const std::vector<RankId>& holders) {
-  std::uint64_t growth = 0;
-  for (RankId rank = 0; rank < std::ssize(holders); ++rank) {
-    if (job.layout.machine_of(holders[rank]) != job.machine()) continue;
-    std::error_code has_none;
-    const std::uint64_t used = file_size(job.local.used_file(job.ledger.epoch, rank), has_none);
-    growth += sizes[rank] - (has_none ? 0 : std::min(used, sizes[rank]));
-  }
-  return growth;
+std::uint64_t machines_part_of(const Job& job, const std::vector<std::uint64_t>& sizes) {
+  std::uint64_t sum = 0;
+  for (const RankId rank : job.layout.machines()[job.machine()].ranks) sum += sizes[rank];
+  return sum;
+}
+
+void refuse_different_calls(const Ballot& result) {
+  if (result.is_committing == 0 || result.finalizing_rank < 0) return;
+  throw FatalRefusal(
+      fmt::format("rank {} has called MPI_Finalize while others commit a checkpoint; a rank that "
+                  "cannot write its files must remove its folder, and commit too",
+                  result.finalizing_rank));
 }
 
 }  // namespace
@@ -49,13 +55,13 @@ const char* Checkpoints::restore() {
   sweeper_.wait();
   draft_.reset();
   has_restored_ = false;
+  if (job_.desk && job_.is_first_on_machine())
+    job_.desk->shares_every_commit = sharing_ && job_.shares_every_commit();
   checkpoint::restore(job_, sharing_ ? &*sharing_ : nullptr);
   has_restored_ = true;
   const Stamp& newest = job_.ledger.newest;
   last_number_ = newest.number;
-  std::uint64_t bytes = 0;
-  trouble_of([&] { bytes = job_.own_piece(newest).read_manifest(team_.size()).bytes(); });
-  note_sizes(team_.gather_one(bytes));
+  machines_bytes_ = machines_part_of(job_, sizes_of_newest(job_));
   has_resumed_ |= newest.is_checkpoint();
   cost_ = job_.ledger.cost;
   end_commit();
@@ -63,16 +69,12 @@ const char* Checkpoints::restore() {
   return newest.is_checkpoint() ? restored_folder_.c_str() : nullptr;
 }
 
-void Checkpoints::note_sizes(const std::vector<std::uint64_t>& sizes) {
-  machines_bytes_ = 0;
-  for (const RankId rank : job_.layout.machines()[job_.machine()].ranks)
-    machines_bytes_ += sizes[rank];
-}
-
 // A program that does not restore, or has ignored that its restore failed, must not write over what
 // there is.
 void Checkpoints::get_ready() {
   if (must_die_) {
+    // The job may have been stopped since the commit of a drain.
+    if (sharing_ && votes_.hold(ballot()).is_ending != 0) share_newest();
     MPI_Barrier(team_.comm());  // it may fail, as the quickest rank dies
     die_of_sigterm();
   }
@@ -80,17 +82,20 @@ void Checkpoints::get_ready() {
 }
 
 Ballot Checkpoints::ballot() const {
+  if (job_.desk && has_had_sigterm()) job_.desk->has_rank_had_sigterm = true;
   const Time now = os::now();
   const Duration lead =
       lead_before_deadline(cost_, sharing_ ? sharing_->cost() : Duration{}, pace_.step());
   Ballot own{.is_leaving = job_.desk && job_.desk->is_leaving,
              .is_stopping = has_had_sigterm() || (job_.desk && job_.desk->is_stopping),
+             .is_ending = job_.desk && job_.desk->is_ending,
              .is_near_deadline = now + lead >= deadline_,
              .owes_death = owes_death(),
              .is_sharing = sharing_ && sharing_->is_busy()};
   own.is_due = now >= interval_ends_at_ || has_had_sigusr1() || own.owes_death ||
                (own.is_leaving && !answered_.is_leaving) ||
                (own.is_stopping && !answered_.is_stopping) ||
+               (own.is_ending && !answered_.is_ending) ||
                (own.is_near_deadline && !answered_.is_near_deadline);
   return own;
 }
@@ -121,7 +126,6 @@ const char* Checkpoints::begin() {
   get_ready();
   began_at_ = os::now();
   catch_signals();
-  user_signals_at_begin_ = {user_signals_at_begin_[1], user_signals()};
   if (std::exchange(draft_, std::nullopt)) {
     check_mpi(MPI_Barrier(team_.comm()));  // all have stopped writing the abandoned one
     sweep();
@@ -137,7 +141,9 @@ const char* Checkpoints::begin() {
       make_folder(own.contents());
     });
     team_.do_together([&] {  // all have swept by now
-      if (job_.is_first_on_machine()) job_.local.expect_memory_for(machines_bytes_);
+      if (!job_.is_first_on_machine()) return;
+      job_.local.expect_memory_for(machines_bytes_);
+      room_at_begin_ = room_on_disk(job_.local.path());
     });
   } catch (const Refusal&) {
     end_commit();
@@ -158,7 +164,7 @@ std::vector<NodeId> Checkpoints::leaving_machines(const Ballot& result) const {
 
 // A job that only moves to other machines has no time to lose, and no need to.
 bool Checkpoints::is_last(const Ballot& result, const std::vector<NodeId>& leaving) const {
-  if (result.is_near_deadline != 0) return true;
+  if (result.is_near_deadline != 0 || result.is_ending != 0) return true;
   if (leaving.empty()) return result.is_stopping != 0;
   return std::ssize(leaving) == job_.machines() ||
          team_.any(job_.desk && std::ssize(leaving) > job_.desk->spares_left);
@@ -168,39 +174,88 @@ void Checkpoints::commit() {
   if (!draft_) throw Refusal("no checkpoint has been begun");
   const Stamp stamp = *std::exchange(draft_, std::nullopt);
   votes_.finish();
-  const Ballot own = ballot();
+  Ballot own = ballot();
+  own.is_committing = 1;
   forget_sigusr1();
   const Ballot result = votes_.hold(own);
+  refuse_different_calls(result);
   // Another machine's notice may still come, but a stop is the whole job's.
-  answered_ = {own.is_leaving != 0, result.is_stopping != 0,
+  answered_ = {own.is_leaving != 0, result.is_stopping != 0, result.is_ending != 0,
                answered_.is_near_deadline || result.is_near_deadline != 0};
   must_die_ = result.owes_death != 0;
-  const std::vector<NodeId> leaving = leaving_machines(result);
-  bool is_last_one = is_last(result, leaving);
+
+  std::optional<Refusal> refusal;
   try {
-    Ledger next = job_.ledger;
-    next.newest = stamp;
-    make_whole(stamp, job_.layout.holders(leaving), next);
+    make_whole(stamp);
     cost_ = os::now() - began_at_;
-    if (!is_last_one && !leaving.empty()) is_last_one = hear_late_notices(leaving);
-    share(result, is_last_one);
-  } catch (const Refusal&) {
-    end_commit();
+  } catch (const FatalRefusal&) {
     throw;
+  } catch (const Refusal& failure) {
+    refusal = failure;
+  }
+  // If this checkpoint has failed, the one before must outlast the machines.
+  try {
+    if (job_.ledger.newest.is_checkpoint()) {
+      const bool is_last_one = let_machines_go(result);
+      if (!refusal || is_last_one) share(result, is_last_one);
+    }
+  } catch (const Refusal& failure) {
+    refusal ? team_.say(failure.what()) : void(refusal = failure);
   }
   end_commit();
+  if (refusal) throw Refusal(*refusal);
 }
 
-void Checkpoints::make_whole(const Stamp& stamp, const std::vector<RankId>& holders, Ledger next) {
-  const Piece own = job_.own_piece(stamp);
-  Manifest manifest{stamp, team_.rank(), team_.size()};
-  team_.do_together([&] { manifest.entries = list_draft(own.contents()); });
-  const std::vector<std::uint64_t> sizes = team_.gather_one(manifest.bytes());
+void Checkpoints::refuse_mistake(const std::string& mistake) {
+  if (!mistakes_.note(os::now(), job_.ledger.newest.number)) throw Refusal(mistake);
+  throw FatalRefusal(fmt::format(
+      "{} commits in a row were refused, so the job ends rather than run unprotected: {}",
+      mistakes_.count(), mistake));
+}
+
+void Checkpoints::refuse_unreceived_messages() {
+  if (job_.settings.resends_messages) return;
+  const std::optional<std::int64_t> count = count_unreceived_messages(team_);
+  if (!count && !std::exchange(has_warned_of_messages_, true))
+    team_.say("on this MPI library, a commit cannot check that all messages have been received");
+  if (count.value_or(0) == 0) return;
+  refuse_mistake(fmt::format(
+      "{} of the program's messages have been sent and not received, and a restart would lose "
+      "them; receive them before you save, or set SLUICE_CHECKPOINT_RESENDS=1 if the program "
+      "sends them again after a restore",
+      *count));
+}
+
+std::vector<Entry> Checkpoints::accept_draft(const Piece& own) {
+  refuse_unreceived_messages();
+  Draft draft;
+  std::string mistake;
   team_.do_together([&] {
-    if (job_.is_first_on_machine())
-      job_.local.expect_memory_for(growth_by_copies(job_, sizes, holders));
+    try {
+      draft = inspect_draft(own);
+    } catch (const Mistake& made) {
+      mistake = made.what();
+    }
+  });
+  if (const std::string first = team_.first_trouble(mistake); !first.empty()) refuse_mistake(first);
+  mistakes_ = {};
+  const std::uint64_t room_taken = machines_part_of(job_, team_.gather_one(draft.room_taken));
+  team_.do_together([&] {
+    if (job_.is_first_on_machine()) refuse_filled_disk(own.contents(), room_at_begin_, room_taken);
+  });
+  return std::move(draft.entries);
+}
+
+void Checkpoints::make_whole(const Stamp& stamp) {
+  const Piece own = job_.own_piece(stamp);
+  Manifest manifest{stamp, team_.rank(), team_.size(), {}, accept_draft(own)};
+  const std::vector<std::uint64_t> sizes = team_.gather_one(manifest.bytes());
+  fit_holders(job_, sizes);
+  team_.do_together([&] {
+    if (job_.is_first_on_machine()) job_.local.expect_memory_for(growth_by_copies(job_, sizes));
   });
 
+  const std::vector<RankId>& holders = job_.holders;
   std::vector<Outgoing> outgoing;
   if (!holders.empty()) outgoing.push_back({own, holders[team_.rank()], manifest});
   std::vector<Incoming> incoming;
@@ -211,6 +266,8 @@ void Checkpoints::make_whole(const Stamp& stamp, const std::vector<RankId>& hold
   }
   exchange(team_, outgoing, incoming);
 
+  Ledger next = job_.ledger;
+  next.newest = stamp;
   next.cost = os::now() - began_at_;
   std::string trouble = first_trouble_in(outgoing);
   if (trouble.empty()) trouble = first_trouble_in(incoming);
@@ -220,22 +277,28 @@ void Checkpoints::make_whole(const Stamp& stamp, const std::vector<RankId>& hold
     job_.draft(next);
   }));
   team_.do_together([&] { job_.publish(next); });
-  note_sizes(sizes);
+  machines_bytes_ = machines_part_of(job_, sizes);
 }
 
+// Moves the newest checkpoint's copies off the machines that are leaving, into the room that the
+// one before has freed. Returns whether this is the job's last commit.
+//
 // The first machines to get SIGTERM cannot tell their eviction from a stop of the whole job, or
-// know whether their holders are about to follow. Returns whether this has become the last commit.
-bool Checkpoints::hear_late_notices(std::vector<NodeId> leaving) {
+// know whether their holders are about to follow. So the ranks listen until nothing changes.
+bool Checkpoints::let_machines_go(Ballot result) {
   constexpr Duration kSignalSpread = std::chrono::seconds(2);
-  if (!team_.any(job_.desk && job_.desk->is_leaving && !job_.desk->is_drained)) return false;
-  std::this_thread::sleep_for(began_at_ + kSignalSpread - os::now());
-  const Ballot result = votes_.hold(ballot());
-  const std::vector<RankId> holders_before = job_.layout.holders(leaving);
-  leaving = leaving_machines(result);
-  const std::vector<RankId> holders = job_.layout.holders(leaving);
-  if (is_last(result, leaving)) return true;
-  if (holders != holders_before) copy_again_or_say(job_, holders);
-  return false;
+  for (std::vector<NodeId> served;; result = votes_.hold(ballot())) {
+    const std::vector<NodeId> leaving = leaving_machines(result);
+    const bool is_last_one = is_last(result, leaving);
+    if (leaving == served || (is_last_one && sharing_)) return is_last_one;
+    sweep();
+    sweeper_.wait();
+    move_copies_off(job_, leaving);
+    if (is_last_one) return true;
+    served = leaving;
+    if (team_.any(job_.desk && job_.desk->is_leaving && !job_.desk->is_drained))
+      std::this_thread::sleep_for(began_at_ + kSignalSpread - os::now());
+  }
 }
 
 void Checkpoints::share(const Ballot& result, bool is_last) {
@@ -253,6 +316,7 @@ void Checkpoints::share(const Ballot& result, bool is_last) {
   const bool is_awaited = is_last || job_.shares_every_commit();
   if (!is_awaited && result.is_sharing != 0) return;
   finish_sharing();
+  if (sharing_->has(stamp)) return;
   if (is_awaited || sharing_->is_turn_of(stamp)) sharing_->start(stamp);
   if (!is_awaited) return;
   if (const std::string trouble = sharing_->finish(); !trouble.empty()) {
@@ -269,6 +333,14 @@ void Checkpoints::finish_sharing() {
   if (const std::string trouble = sharing_->finish(); !trouble.empty())
     team_.say(fmt::format("checkpoint {} is not in the shared folder: {}", number, trouble));
   sweep();
+}
+
+void Checkpoints::share_newest() {
+  finish_sharing();
+  const Stamp& newest = job_.ledger.newest;
+  if (!sharing_ || !has_restored_ || !newest.is_checkpoint() || sharing_->has(newest)) return;
+  sharing_->start(newest);
+  finish_sharing();
 }
 
 // Freeing memory takes about as long as filling it, so a machine's ranks share that work.
@@ -297,30 +369,33 @@ void Checkpoints::end_commit() {
 // The next run may have none of these machines, so the newest checkpoint is shared too.
 void Checkpoints::on_finalize() {
   if (job_.desk && job_.is_first_on_machine()) job_.desk->work = Desk::Work::kUnfinished;
-  const Ballot result = votes_.hold(ballot());
-  finish_sharing();
-  const Stamp& newest = job_.ledger.newest;
-  if (sharing_ && has_restored_ && newest.is_checkpoint() && !sharing_->has(newest)) {
-    sharing_->start(newest);
-    finish_sharing();
-  }
+  Ballot own = ballot();
+  own.finalizing_rank = team_.rank();
+  const Ballot result = votes_.hold(own);
+  refuse_different_calls(result);
+  share_newest();
   if (sharing_) sharing_->wait_for_removals();
   sweeper_.wait();
   catch_signals();
-  const bool is_unfinished = team_.any(may_be_stopping_early()) || result.is_stopping != 0 ||
-                             result.is_leaving != 0 || !has_restored_;
+  const bool was_signalled = team_.any(may_be_stopping_early());
+  if (was_signalled && has_restored_ && job_.ledger.newest.is_checkpoint()) {
+    team_.say(fmt::format(
+        "the program has had a signal, and may have stopped early, so checkpoint {} stays in {}",
+        job_.ledger.newest.number, job_.local.path().parent_path().native()));
+  }
+  const bool is_unfinished =
+      was_signalled || result.is_stopping != 0 || result.is_leaving != 0 || !has_restored_;
   release_signals();
   if (is_unfinished) return;
   team_.any(variable(kDeskVariable).empty()) ? await_exits() : leave_end_to_launcher();
 }
 
-std::uint32_t Checkpoints::user_signals() const {
-  return count_of_sigusr1s() + (job_.desk ? job_.desk->sigusr1s + job_.desk->sigusr2s : 0);
-}
-
+// The launcher also knows of those signals that the program takes by sigwait().
 bool Checkpoints::may_be_stopping_early() const {
-  return user_signals() != user_signals_at_begin_[0] &&
-         (can_program_hear_sigusr1() || (job_.desk && job_.desk->sigusr2s != 0));
+  const Desk* const desk = job_.desk;
+  return has_program_heard_a_signal() ||
+         (desk && ((desk->sigusr1s != 0 && can_program_hear(SIGUSR1)) ||
+                   (desk->sigusr2s != 0 && can_program_hear(SIGUSR2))));
 }
 
 void Checkpoints::leave_end_to_launcher() const {

@@ -23,23 +23,26 @@ class Checkpoints {
   struct Notices {
     bool is_leaving = false;
     bool is_stopping = false;
+    bool is_ending = false;
     bool is_near_deadline = false;
   };
 
   void get_ready();
-  void note_sizes(const std::vector<std::uint64_t>& sizes);
   Ballot ballot() const;
   void vote();
   void count(const Ballot& result);
   std::vector<NodeId> leaving_machines(const Ballot& result) const;
   bool is_last(const Ballot& result, const std::vector<NodeId>& leaving) const;
-  void make_whole(const Stamp& stamp, const std::vector<RankId>& holders, Ledger next);
-  bool hear_late_notices(std::vector<NodeId> leaving);
+  [[noreturn]] void refuse_mistake(const std::string& mistake);
+  void refuse_unreceived_messages();
+  std::vector<Entry> accept_draft(const Piece& own);
+  void make_whole(const Stamp& stamp);
+  bool let_machines_go(Ballot result);
   void share(const Ballot& result, bool is_last);
   void finish_sharing();
+  void share_newest();
   void sweep();
   void end_commit();
-  std::uint32_t user_signals() const;
   bool may_be_stopping_early() const;
   void leave_end_to_launcher() const;
   void await_exits();
@@ -56,10 +59,10 @@ class Checkpoints {
   bool has_resumed_ = false;
   bool is_due_ = false;
   bool must_die_ = false;
-  // As the last two checkpoints began. A job that writes two more after a signal has gone on.
-  std::array<std::uint32_t, 2> user_signals_at_begin_{};
+  Mistakes mistakes_;
   std::optional<Shelf> awaits_our_exit_;
   bool has_warned_of_one_machine_ = false;
+  bool has_warned_of_messages_ = false;
   Notices answered_;
   std::uint64_t last_number_ = 0;
   std::optional<Stamp> draft_;
@@ -67,6 +70,7 @@ class Checkpoints {
   Time interval_ends_at_ = kNever;
   Duration cost_{};
   std::uint64_t machines_bytes_ = 0;  // that its ranks wrote last time, and so will write again
+  std::uint64_t room_at_begin_ = 0;
   std::string restored_folder_;
   std::string drafts_folder_;
 };

@@ -70,8 +70,9 @@ std::uint64_t Job::agree_on_job() const {
 Shelf Job::open_own_shelf() const {
   Shelf shelf("");
   team.do_together([&] {
-    shelf = Shelf(shelf_of_machine(private_folder(settings.local, id),
-                                   layout.machines()[machine()].position));
+    shelf = Shelf(
+        shelf_of_machine(private_folder(settings.local, id), layout.machines()[machine()].position),
+        Sync::kYes);
     if (std::max(shelf.path().native().size(), folder_of(settings.shared, id).native().size()) >=
         sizeof(Desk::shelf))
       throw std::runtime_error("SLUICE_CHECKPOINT_LOCAL or SLUICE_CHECKPOINT_SHARED is too long");

@@ -45,6 +45,7 @@ class Job {
   const std::uint64_t id;
   const Shelf local;
   Ledger ledger;
+  std::vector<RankId> holders;  // see copies.h
 };
 
 }  // namespace sluice::checkpoint

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/library/copies.h"
 #include "checkpoint/library/exchange.h"
 #include "checkpoint/rules/choice.h"
 #include "checkpoint/rules/fetching.h"
@@ -15,25 +16,6 @@ namespace {
 std::uint64_t epoch_above(std::uint64_t highest) {
   const auto date = std::chrono::system_clock::now().time_since_epoch();
   return std::max<std::int64_t>(highest + 1, date / std::chrono::milliseconds(1));
-}
-
-std::string copy_again(const Job& job, const std::vector<RankId>& holders) {
-  const Team& team = job.team;
-  const Stamp& stamp = job.ledger.newest;
-  std::vector<RankId> lacking;
-  std::vector<Incoming> incoming;
-  for (RankId rank = 0; rank < std::ssize(holders); ++rank) {
-    if (holders[rank] != team.rank()) continue;
-    const Piece piece = job.local.piece(stamp, rank, Form::kCopy);
-    if (trouble_of([&] { verify(piece, team.size()); }).empty()) continue;
-    lacking.push_back(rank);
-    incoming.push_back({piece, rank});
-  }
-  std::vector<Outgoing> outgoing;
-  if (std::ranges::count(team.gather(lacking), team.rank()) != 0)
-    outgoing.push_back({job.own_piece(stamp), holders[team.rank()]});
-  exchange(team, outgoing, incoming);
-  return team.first_trouble(first_trouble_in(outgoing) + first_trouble_in(incoming));
 }
 
 class Restore {
@@ -63,10 +45,11 @@ class Restore {
                                     ? epoch
                                     : choice.fresh_since});
     remove_other_checkpoints();
+    choose_holders(job_);
     // Pieces in the wrong place are second copies until then, but may take the room for new ones.
-    const bool lacks_copies = newest.is_checkpoint() && !copy_again(job_, holders_).empty();
+    const bool lacks_copies = newest.is_checkpoint() && !copy_again(job_, job_.holders).empty();
     remove_spare_pieces(newest);
-    if (lacks_copies) copy_again_or_say(job_, holders_);
+    if (lacks_copies) copy_again_or_say(job_, job_.holders);
   }
 
  private:
@@ -188,12 +171,6 @@ class Restore {
   }
 
   void give_advice(const Choice& choice, const Stamp& newest) const {
-    if (const std::optional<RankId> rank = job_.layout.rank_with_both_in_one_rack(holders_)) {
-      team_.say(
-          fmt::format("one rack has over half of the machines, and so both copies of some "
-                      "files, such as rank {}'s",
-                      *rank));
-    }
     if (team_.rank() != 0 || newest.is_checkpoint()) return;
     std::string why;
     trouble_of([&] {
@@ -349,9 +326,10 @@ class Restore {
       if (!job_.is_first_on_machine()) return;
       for (const Shelf& shelf : adopted_) shelf.remove();
       for (const auto& [rank, form] : job_.local.whole_pieces(stamp)) {
-        const bool has_keeper = rank < team_.size() && (form == Form::kFiles || !holders_.empty());
-        if (!has_keeper ||
-            job_.layout.machine_of(form == Form::kFiles ? rank : holders_[rank]) != job_.machine())
+        const bool has_keeper =
+            rank < team_.size() && (form == Form::kFiles || !job_.holders.empty());
+        if (!has_keeper || job_.layout.machine_of(
+                               form == Form::kFiles ? rank : job_.holders[rank]) != job_.machine())
           job_.local.piece(stamp, rank, form).remove();
       }
     });
@@ -365,18 +343,9 @@ class Restore {
   std::vector<Path> paths_;     // of all this machine's shelves, its own first
   std::optional<Shelf> shared_;
   bool has_told_of_shared_folder_ = false;
-  const std::vector<RankId> holders_ = job_.layout.holders();
 };
 
 }  // namespace
-
-void copy_again_or_say(const Job& job, const std::vector<RankId>& holders) {
-  const std::string trouble = copy_again(job, holders);
-  if (trouble.empty()) return;
-  job.team.say(fmt::format(
-      "checkpoint {} may not outlive another loss, since it could not be copied again: {}",
-      job.ledger.newest.number, trouble));
-}
 
 void restore(Job& job, Sharing* sharing) { Restore(job, sharing).run(); }
 

@@ -9,8 +9,4 @@ namespace sluice::checkpoint {
 // committed piece that was whole has been deleted. `sharing` is null without a shared folder.
 void restore(Job& job, Sharing* sharing);
 
-// Gives those holders the copies of the newest checkpoint that they lack. The program can go on
-// without them, so a failure is only told.
-void copy_again_or_say(const Job& job, const std::vector<RankId>& holders);
-
 }  // namespace sluice::checkpoint

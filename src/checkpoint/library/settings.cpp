@@ -103,6 +103,8 @@ Settings Settings::read(const Team& team) {
                              .value_or(settings.share_every);
   settings.interval = parse_setting(team, "SLUICE_CHECKPOINT_INTERVAL",
                                     "a time such as 10, 2.5s or 5m", parse_duration);
+  settings.resends_messages =
+      parse_setting(team, "SLUICE_CHECKPOINT_RESENDS", "0 or 1", number_from(0, 1)) == 1;
   const auto fresh = parse_setting(team, "SLUICE_CHECKPOINT_FRESH", "0 or 1", number_from(0, 1));
   settings.wants_fresh_start = fresh == 1;
   settings.wants_to_resume = fresh == 0 || settings.is_named;

@@ -15,6 +15,7 @@ struct Settings {
   Path shared;  // or empty
   std::uint64_t share_every = 10;
   std::optional<Duration> interval;
+  bool resends_messages = false;
   bool wants_fresh_start = false;
   bool wants_to_resume = false;
   // The same for a rerun, and another for any other job.

@@ -11,9 +11,10 @@ void release_signals();
 
 bool has_had_sigusr1();
 void forget_sigusr1();
-// Otherwise it cannot be stopping because of that signal.
-bool can_program_hear_sigusr1();
-std::uint32_t count_of_sigusr1s();
+// Whether a handler of the program's has run for a signal that is used to stop jobs.
+bool has_program_heard_a_signal();
+// By a handler or by sigwait(). Otherwise it cannot be stopping because of that signal.
+bool can_program_hear(int signal);
 bool has_had_sigterm();
 // The program has no handler, so that without us it would be dead.
 bool owes_death();

@@ -17,6 +17,11 @@ struct Refusal : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The same, where going on would hang the job or leave it unprotected. It ends the job.
+struct FatalRefusal : Refusal {
+  using Refusal::Refusal;
+};
+
 // MPI has failed, and so has the job.
 struct MpiError {
   int code;

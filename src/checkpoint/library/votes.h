@@ -12,9 +12,13 @@ struct Ballot {
   std::int64_t is_due = 0;
   std::int64_t is_leaving = 0;
   std::int64_t is_stopping = 0;
+  std::int64_t is_ending = 0;
   std::int64_t is_near_deadline = 0;
   std::int64_t owes_death = 0;
   std::int64_t is_sharing = 0;
+  // Both, in one result, mean that the ranks are in different calls.
+  std::int64_t is_committing = 0;
+  std::int64_t finalizing_rank = -1;
 };
 
 class Votes {

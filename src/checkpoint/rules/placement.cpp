@@ -57,38 +57,75 @@ std::vector<NodeId> Layout::partners() const {
   return risk_of(by_place) < risk_of(by_ranks) ? by_place : by_ranks;
 }
 
-void Layout::avoid(std::span<const NodeId> leaving, std::vector<NodeId>& partners) const {
-  const NodeId count = machines_.size();
-  std::vector<bool> is_leaving(count);
-  for (const NodeId machine : leaving) is_leaving.at(machine) = true;
-  std::vector<int> load(count);
-  for (const NodeId partner : partners) ++load[partner];
-  for (NodeId owner = 0; owner < count; ++owner) {
-    if (!is_leaving[partners[owner]]) continue;
-    const auto drawbacks = [&](NodeId other) {
-      return std::tuple(bool{is_leaving[other]}, machines_[other].rack == machines_[owner].rack,
-                        load[other], -distance(owner, other));
-    };
-    NodeId best = partners[owner];
-    for (NodeId other = 0; other < count; ++other) {
-      if (other != owner && !is_leaving[other] && drawbacks(other) < drawbacks(best)) best = other;
-    }
-    ++load[partners[owner] = best];
-  }
-}
-
-std::vector<RankId> Layout::holders(std::span<const NodeId> leaving) const {
+std::vector<RankId> Layout::holders_on(const std::vector<NodeId>& partners) const {
   if (machines_.size() < 2) return {};
-  std::vector<NodeId> chosen = partners();
-  avoid(leaving, chosen);
   std::vector<RankId> holders(ranks());
   std::vector<std::size_t> held(machines_.size());
   for (RankId rank = 0; rank < ranks(); ++rank) {
-    const NodeId partner = chosen[machine_of(rank)];
+    const NodeId partner = partners[machine_of(rank)];
     const std::vector<RankId>& there = machines_[partner].ranks;
     holders[rank] = there[held[partner]++ % there.size()];
   }
   return holders;
+}
+
+std::vector<RankId> Layout::holders() const { return holders_on(partners()); }
+
+std::vector<RankId> Layout::holders_across_racks() const {
+  // A commit takes as long as its busiest holder does.
+  constexpr int kMostMachinesHeld = 4;
+  std::vector<NodeId> chosen = partners();
+  std::vector<int> load(machines_.size(), 1);
+  for (NodeId owner = 0; owner < std::ssize(machines_); ++owner) {
+    const auto drawbacks = [&](NodeId other) {
+      return std::pair(machines_[other].rack == machines_[owner].rack, load[other]);
+    };
+    if (!drawbacks(chosen[owner]).first) continue;
+    const NodeId best = *std::ranges::min_element(by_position_, {}, drawbacks);
+    if (drawbacks(best).first || load[best] == kMostMachinesHeld) continue;
+    --load[chosen[owner]];
+    ++load[chosen[owner] = best];
+  }
+  return holders_on(chosen);
+}
+
+bool Layout::has_unequal_loads(std::span<const RankId> holders) const {
+  std::vector<bool> holds_any(machines_.size());
+  for (const RankId holder : holders) holds_any[machine_of(holder)] = true;
+  return !holders.empty() && std::ranges::count(holds_any, false) != 0;
+}
+
+// The pieces are spread over all machines that stay, so that none needs much more room or time.
+Layout::Moves Layout::moves_off(std::span<const NodeId> leaving,
+                                std::span<const RankId> holders) const {
+  std::vector<NodeId> staying = by_position_;
+  std::erase_if(staying, [&](NodeId each) { return std::ranges::count(leaving, each) != 0; });
+  std::vector<bool> stays(machines_.size());
+  for (const NodeId each : staying) stays[each] = true;
+  std::vector<std::size_t> load(machines_.size());
+  for (const RankId holder : holders) ++load[machine_of(holder)];
+
+  const auto holder_away_from = [&](NodeId twin) {
+    const auto best = std::ranges::min_element(staying, {}, [&](NodeId other) {
+      return std::tuple(other == twin, stays[twin] && machines_[other].rack == machines_[twin].rack,
+                        load[other], -distance(twin, other));
+    });
+    if (best == staying.end() || *best == twin) return kNoHolder;
+    const std::vector<RankId>& there = machines_[*best].ranks;
+    return there[load[*best]++ % there.size()];
+  };
+
+  Moves moves{std::vector(holders.size(), kNoHolder), std::vector(holders.size(), kNoHolder)};
+  for (RankId rank = 0; rank < std::ssize(holders); ++rank) {
+    if (!stays[machine_of(rank)] && !stays[machine_of(holders[rank])])
+      moves.only_copies[rank] = holder_away_from(machine_of(rank));
+  }
+  for (RankId rank = 0; rank < std::ssize(holders); ++rank) {
+    std::vector<RankId> left{rank, holders[rank], moves.only_copies[rank]};
+    std::erase_if(left, [&](RankId each) { return each == kNoHolder || !stays[machine_of(each)]; });
+    if (left.size() == 1) moves.second_copies[rank] = holder_away_from(machine_of(left[0]));
+  }
+  return moves;
 }
 
 std::optional<RankId> Layout::rank_with_both_in_one_rack(std::span<const RankId> holders) const {

@@ -1,7 +1,7 @@
 // Who holds the copy of each rank's files.
 //
 // It is the machine halfway round the job, so that the loss of any run of neighbours, up to half of
-// all machines, leaves one of the two. A machine that is leaving holds no copy.
+// all machines, leaves one of the two.
 #pragma once
 
 #include <cstdint>
@@ -13,6 +13,8 @@
 #include "base/types.h"
 
 namespace sluice::checkpoint {
+
+inline constexpr RankId kNoHolder = -1;
 
 struct Machine {
   std::vector<RankId> ranks;
@@ -30,7 +32,19 @@ class Layout {
   NodeId machine_of(RankId rank) const { return machine_of_.at(rank); }
 
   // For each rank, the one that holds its copy. It is empty if the job has only one machine.
-  std::vector<RankId> holders(std::span<const NodeId> leaving = {}) const;
+  // Each machine holds the copies of one other.
+  std::vector<RankId> holders() const;
+  // The same, unless one rack has over half of the machines. The others then hold more.
+  std::vector<RankId> holders_across_racks() const;
+  bool has_unequal_loads(std::span<const RankId> holders) const;
+
+  // For each rank, a further holder that stays, or kNoHolder.
+  struct Moves {
+    std::vector<RankId> only_copies;  // of pieces whose owner and holder both leave
+    std::vector<RankId> second_copies;
+  };
+  Moves moves_off(std::span<const NodeId> leaving, std::span<const RankId> holders) const;
+
   // Nothing if all machines are in one rack, as far as we know.
   std::optional<RankId> rank_with_both_in_one_rack(std::span<const RankId> holders) const;
 
@@ -39,7 +53,7 @@ class Layout {
   int distance(NodeId one, NodeId other) const { return std::abs(places_[one] - places_[other]); }
   std::pair<int, int> risk_of(const std::vector<NodeId>& partners) const;
   std::vector<NodeId> partners() const;
-  void avoid(std::span<const NodeId> leaving, std::vector<NodeId>& partners) const;
+  std::vector<RankId> holders_on(const std::vector<NodeId>& partners) const;
 
   std::vector<Machine> machines_;
   std::vector<NodeId> machine_of_;

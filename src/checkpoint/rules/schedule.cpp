@@ -1,6 +1,7 @@
 #include "checkpoint/rules/schedule.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace sluice::checkpoint {
@@ -34,6 +35,14 @@ Duration best_interval(Duration cost, NodeId machines) {
 Duration lead_before_deadline(Duration cost, std::optional<Duration> cost_of_sharing,
                               Duration step) {
   return 2 * (cost + cost_of_sharing.value_or(10 * cost) + std::max(step, kVoteEvery)) + 500ms;
+}
+
+bool Mistakes::note(Time now, std::uint64_t checkpoints) {
+  // So a short interval gives a late collector as long to catch up as the first default ones do.
+  constexpr Duration kLeastTime = 10s;
+  if (count_++ == 0) since_ = now;
+  return count_ >= 3 + 2 * static_cast<int>(std::bit_width(checkpoints)) &&
+         now - since_ >= kLeastTime;
 }
 
 Duration VotingPace::begin_vote(Time now) {

@@ -17,6 +17,19 @@ Duration best_interval(Duration cost, NodeId machines);
 Duration lead_before_deadline(Duration cost, std::optional<Duration> cost_of_sharing,
                               Duration step);
 
+// Commits that were refused in a row for the program's fault.
+class Mistakes {
+ public:
+  // Returns whether the job should end. A program that is only unlucky now and then has longer runs
+  // of them the longer it lives, so the limit grows with the checkpoints that it has.
+  bool note(Time now, std::uint64_t checkpoints);
+  int count() const { return count_; }
+
+ private:
+  int count_ = 0;
+  Time since_{};
+};
+
 class VotingPace {
  public:
   // Counts a call. True if the ranks vote at this one.

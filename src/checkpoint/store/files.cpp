@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
+
+#include <algorithm>
 
 namespace sluice::checkpoint {
 namespace {
@@ -56,6 +59,7 @@ std::string read_record(const Path& path) {
 }
 
 void draft_record(const Path& path, std::string_view record, Sync sync) {
+  expect_size_allowed(record.size(), path);
   const os::FileDescriptor file = open_file(draft_of(path), O_WRONLY | O_CREAT | O_TRUNC);
   write_fully(file.get(), std::as_bytes(std::span(record)), path);
   if (sync == Sync::kYes) check_call(fsync(file.get()), "write", path);
@@ -68,6 +72,18 @@ void publish_record(const Path& path, Sync sync) {
 
 void make_folder(const Path& path) {
   if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) check_call(-1, "make", path);
+}
+
+std::uint64_t longest_file() {
+  struct rlimit limit {};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  return limit.rlim_cur;
+}
+
+void expect_size_allowed(std::uint64_t bytes, const Path& path) {
+  if (bytes <= longest_file()) return;
+  throw std::runtime_error(fmt::format("{} needs more than the {} bytes that `ulimit -f` allows",
+                                       path.native(), longest_file()));
 }
 
 void sync_file(const Path& path) {
@@ -89,6 +105,14 @@ std::vector<std::string> names_in(const Path& folder) {
   if (error && error != std::errc::no_such_file_or_directory)
     throw std::system_error(error, "cannot read " + folder.native());
   return names;
+}
+
+std::vector<std::string> paths_below(const Path& folder) {
+  std::vector<std::string> paths;
+  for (const auto& each : std::filesystem::recursive_directory_iterator(folder))
+    paths.push_back(each.path().lexically_relative(folder));
+  std::ranges::sort(paths);
+  return paths;
 }
 
 // Not remove_all(), which gives up at a folder that the program has made read-only, and at a file

@@ -13,7 +13,7 @@ namespace sluice::checkpoint {
 
 using Path = std::filesystem::path;
 
-// Memory and a local disk need no sync: a piece outlives its machine on another one.
+// A disk must be synced, since all machines may lose power at once. In memory that costs nothing.
 enum class Sync : std::uint8_t { kNo, kYes };
 
 void check_call(long result, const char* doing, const Path& path);
@@ -27,10 +27,16 @@ std::string read_record(const Path& path);
 void draft_record(const Path& path, std::string_view record, Sync sync);
 void publish_record(const Path& path, Sync sync);
 
-void make_folder(const Path& path);  // it may exist already
+// By `ulimit -f`. A write beyond it would kill the process, so this throws first.
+std::uint64_t longest_file();
+void expect_size_allowed(std::uint64_t bytes, const Path& path);
+
 void sync_file(const Path& path);
+void make_folder(const Path& path);  // it may exist already
 void sync_folder(const Path& path);
 std::vector<std::string> names_in(const Path& folder);  // none if there is no such folder
+// Sorted, and relative to that folder. It follows no link.
+std::vector<std::string> paths_below(const Path& folder);
 void remove_tree(const Path& path);
 
 }  // namespace sluice::checkpoint

@@ -3,63 +3,11 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 
 #include <algorithm>
 
 namespace sluice::checkpoint {
 namespace {
-
-void list_into(std::vector<Entry>& entries, const Path& root, const Path& folder) {
-  for (const std::string& name : names_in(root / folder)) {
-    const Path path = root / folder / name;
-    struct stat status {};
-    check_call(lstat(path.c_str(), &status), "read", path);
-    Entry entry{.mode = status.st_mode & 0777, .path = folder / name};
-    if (S_ISREG(status.st_mode)) {
-      entry.size = status.st_size;
-    } else if (S_ISLNK(status.st_mode)) {
-      entry.kind = Entry::Kind::kLink;
-      entry.target = std::filesystem::read_symlink(path);
-    } else if (S_ISDIR(status.st_mode)) {
-      entry.kind = Entry::Kind::kFolder;
-      list_into(entries, root, folder / name);
-    } else {
-      throw Damaged(path.native() + " is neither a file, a folder nor a link");
-    }
-    entries.push_back(std::move(entry));
-  }
-}
-
-std::vector<Entry> list(const Path& folder) {
-  check_call(access(folder.c_str(), X_OK), "read", folder);
-  std::vector<Entry> entries;
-  list_into(entries, folder, {});
-  std::ranges::sort(entries, {}, &Entry::path);
-  return entries;
-}
-
-// The end of such a file is probably still in the program's buffer.
-void refuse_open_files(const Path& folder) {
-  const std::string inside = std::filesystem::canonical(folder) / "";
-  for (const std::string& number : names_in("/proc/self/fd")) {
-    std::error_code closed;
-    const std::string file = std::filesystem::read_symlink("/proc/self/fd/" + number, closed);
-    if (!file.starts_with(inside) || access(file.c_str(), F_OK) != 0) continue;
-    if ((fcntl(std::stoi(number), F_GETFL) & O_ACCMODE) != O_RDONLY)
-      throw Damaged(file + " is still open for writing; close it before the commit");
-  }
-}
-
-// Many programs would not notice that their writes have failed.
-void refuse_full_disk(const Path& folder) {
-  constexpr std::uint64_t kLeastRoom = 64 * kKiB;
-  struct statvfs disk {};
-  check_call(statvfs(folder.c_str(), &disk), "read", folder);
-  const std::uint64_t room = (geteuid() == 0 ? disk.f_bfree : disk.f_bavail) * disk.f_frsize;
-  if (disk.f_blocks != 0 && room < kLeastRoom)
-    throw std::system_error(ENOSPC, std::generic_category(), "cannot write " + folder.native());
-}
 
 bool have_same_shape(const Entry& one, const Entry& other) {
   return std::tie(one.kind, one.size, one.path, one.target) ==
@@ -67,10 +15,21 @@ bool have_same_shape(const Entry& one, const Entry& other) {
 }
 
 void make_entry(const Path& path, const Entry& entry) {
+  expect_size_allowed(entry.size, path);
   if (entry.kind == Entry::Kind::kFile) open_file(path, O_WRONLY | O_CREAT | O_EXCL);
   if (entry.kind == Entry::Kind::kFolder) make_folder(path);
   if (entry.kind == Entry::Kind::kLink)
     check_call(symlink(entry.target.c_str(), path.c_str()), "make", path);
+}
+
+void sync_contents(const Piece& piece, const Manifest& manifest) {
+  sync_folder(piece.checkpoint.parent_path());
+  if (piece.name.form == Form::kCopy) return sync_file(piece.contents());
+  sync_folder(piece.contents());
+  for (const Entry& entry : manifest.entries) {
+    if (entry.kind == Entry::Kind::kFile) sync_file(piece.contents() / entry.path);
+    if (entry.kind == Entry::Kind::kFolder) sync_folder(piece.contents() / entry.path);
+  }
 }
 
 void read_through(PieceReader& reader, std::uint64_t left, FunctionRef<void(ConstBytes)> use) {
@@ -94,6 +53,7 @@ Manifest Piece::read_manifest(RankId ranks) const try {
 }
 
 void Piece::write_manifest(const Manifest& manifest) const {
+  if (sync == Sync::kYes) sync_contents(*this, manifest);
   draft_record(manifest_file(), encode(manifest), sync);
   publish_record(manifest_file(), sync);
 }
@@ -104,11 +64,22 @@ void Piece::remove() const {
   remove_tree(contents());
 }
 
-std::vector<Entry> list_draft(const Path& folder) {
-  std::vector<Entry> entries = list(folder);
-  refuse_open_files(folder);
-  refuse_full_disk(folder);
-  return entries;
+std::optional<Entry> entry_at(const Path& folder, const std::string& name) {
+  const Path path = folder / name;
+  struct stat status {};
+  check_call(lstat(path.c_str(), &status), "read", path);
+  Entry entry{.mode = status.st_mode & 0777, .path = name};
+  if (S_ISREG(status.st_mode)) {
+    entry.size = status.st_size;
+  } else if (S_ISLNK(status.st_mode)) {
+    entry.kind = Entry::Kind::kLink;
+    entry.target = std::filesystem::read_symlink(path);
+  } else if (S_ISDIR(status.st_mode)) {
+    entry.kind = Entry::Kind::kFolder;
+  } else {
+    return std::nullopt;
+  }
+  return entry;
 }
 
 Extents::Extents(const Piece& piece, const Manifest& manifest) {
@@ -139,9 +110,13 @@ void Extents::walk(Span bytes, int flags, Use use) {
 
 PieceReader::PieceReader(const Piece& piece, const Manifest& manifest)
     : path_(piece.contents()), extents_(piece, manifest) {
-  if (piece.name.form == Form::kFiles &&
-      !std::ranges::equal(list(path_), manifest.entries, have_same_shape))
-    throw Damaged(fmt::format("the files in {} have changed", path_.native()));
+  if (piece.name.form != Form::kFiles) return;
+  check_call(access(path_.c_str(), X_OK), "read", path_);
+  for (const Entry& listed : manifest.entries) {
+    const std::optional<Entry> found = entry_at(path_, listed.path);
+    if (!found || !have_same_shape(*found, listed))
+      throw Damaged(fmt::format("the files in {} have changed", path_.native()));
+  }
 }
 
 void PieceReader::read(Bytes bytes) {
@@ -166,6 +141,7 @@ PieceWriter::PieceWriter(Piece piece, Manifest manifest, const Path& used)
     for (const Entry& entry : manifest_.entries) make_entry(contents / entry.path, entry);
     return;
   }
+  expect_size_allowed(manifest_.bytes(), contents);
   if (!used.empty()) rename(used.c_str(), contents.c_str());
   check_call(ftruncate(open_file(contents, O_WRONLY | O_CREAT).get(), manifest_.bytes()), "write",
              contents);
@@ -181,9 +157,6 @@ void PieceWriter::finish(const Digest& digest) {
       if (entry.kind != Entry::Kind::kLink)
         check_call(chmod(path.c_str(), entry.mode), "write", path);
     }
-  } else if (piece_.sync == Sync::kYes) {
-    sync_file(contents);
-    sync_folder(piece_.checkpoint.parent_path());
   }
   manifest_.digest = digest;
   piece_.write_manifest(manifest_);
@@ -200,6 +173,11 @@ void verify(const Piece& piece, RankId ranks) {
   PieceReader reader(piece, manifest);
   read_through(reader, manifest.bytes(), [](ConstBytes) {});
   reader.expect(manifest.digest);
+  if (piece.name.form != Form::kFiles) return;
+  for (const std::string& name : paths_below(piece.contents())) {
+    if (!std::ranges::binary_search(manifest.entries, name, {}, &Entry::path))
+      remove_tree(piece.contents() / name);
+  }
 }
 
 // It syncs as it goes, or a file server would stand still for all of it at the end.

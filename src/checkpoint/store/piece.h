@@ -25,8 +25,8 @@ struct Piece {
   void remove() const;
 };
 
-// What the program has written. Throws if that cannot be saved, or may be incomplete.
-std::vector<Entry> list_draft(const Path& folder);
+// Nothing for what no manifest can list, such as a pipe.
+std::optional<Entry> entry_at(const Path& folder, const std::string& name);
 
 // The files that hold a piece's bytes, one after the other.
 class Extents {
@@ -73,7 +73,8 @@ class PieceWriter {
 };
 
 Digest digest_of(const Piece& piece, const Manifest& manifest);
-// These read all of it, and throw if it is not whole.
+// These read all of it, and throw if it is not whole. The first also removes what a reader has left
+// among the files, such as a lock.
 void verify(const Piece& piece, RankId ranks);
 void copy(const Piece& from, const Piece& to, RankId ranks, FunctionRef<void()> on_progress);
 

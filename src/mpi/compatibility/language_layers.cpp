@@ -4,6 +4,7 @@
 #include "mpi/compatibility/fortran_support.h"
 #include "mpi/entry.h"
 #include "mpi/objects/error/error_handler.h"
+#include "mpi/objects/request/message_balance.h"
 #include "mpi/objects/request/request.h"
 #include "mpi/reductions/user_operator.h"
 
@@ -48,6 +49,15 @@ void MPII_Errhandler_set_cxx(MPI_Errhandler handle, ErrorHandler::CxxCaller* cal
 // Not MPICH's, but for the layers of src/abi.
 void MPII_Errhandler_set_proxy(MPI_Errhandler handle, ErrorHandler::Proxy* proxy) {
   if (ErrorHandler* handler = ErrorHandler::find_created(handle)) handler->proxy = proxy;
+}
+
+// Not MPICH's, but for libsluice-checkpoint.
+int MPII_Get_message_balance(std::int64_t* balance) {
+  return enter("sluice_checkpoint_commit", [&](const char* name) {
+    Call call(name);
+    Request::release_abandoned(call);
+    *balance = MessageBalance::count;
+  });
 }
 
 void MPII_Grequest_set_lang_f77(MPI_Request handle) {

@@ -2,7 +2,7 @@
 // hold references only because another thread may free the communicator or the datatype.
 #include "mpi/entry.h"
 #include "mpi/objects/request/attached_buffer.h"
-#include "mpi/objects/request/transfer.h"
+#include "mpi/objects/request/message_balance.h"
 
 namespace sluice::mpi {
 namespace {
@@ -16,6 +16,7 @@ int send_and_wait(const char* function, const void* data, MPI_Count count, MPI_D
     Call call(name);
     prepare(call, send);
     start(call, send);
+    MessageBalance::on_started(send);
     if (!send.done) call.wait([&] { return send.done; });
   });
 }
@@ -56,6 +57,7 @@ int receive_message(const char* function, void* buffer, MPI_Count count, MPI_Dat
     Call call(name);
     prepare(call, receive);
     receive_and_wait(call, receive);
+    MessageBalance::on_ended(receive);
     report(*communicator, receive, status);
   });
 }
@@ -77,7 +79,9 @@ int send_and_receive(const char* function, const void* data, MPI_Count send_coun
     prepare(call, send);
     start(call, receive);
     start(call, send);
+    MessageBalance::on_started(send);
     call.wait([&] { return send.done && receive.done; });
+    MessageBalance::on_ended(receive);
     report(*communicator, receive, status);
   });
 }
@@ -101,6 +105,7 @@ int send_and_replace(const char* function, void* buffer, MPI_Count count, MPI_Da
     prepare(call, receive);
     prepare(call, send);
     start(call, send);
+    MessageBalance::on_started(send);
     const auto is_sent = [&] { return send.done; };
     if (source == MPI_PROC_NULL) call.wait(is_sent);
     if (send.done || call.test(is_sent)) {
@@ -108,6 +113,7 @@ int send_and_replace(const char* function, void* buffer, MPI_Count count, MPI_Da
     } else {
       receive_through_a_copy(call, receive, send, copy.get());
     }
+    MessageBalance::on_ended(receive);
     report(*communicator, receive, status);
   });
 }

@@ -1,5 +1,6 @@
 // Looking at a message before receiving it.
 #include "mpi/entry.h"
+#include "mpi/objects/request/message_balance.h"
 #include "mpi/objects/request/request.h"
 #include "mpi/point_to_point/vain_polls.h"
 
@@ -110,6 +111,7 @@ int receive_matched(const char* function, void* address, MPI_Count count, MPI_Da
     Call call(name);
     matched.start(call, receive, buffer);
     call.wait([&] { return receive.done; });
+    MessageBalance::on_ended(receive);
     report(matched.communicator(), receive, status);
   });
 }
@@ -126,7 +128,7 @@ int start_matched_receive(const char* function, void* address, MPI_Count count,
     Request& request = Request::create(call, matched.communicator());
     request.datatype = type;
     matched.start(call, request.work.emplace<ReceiveRequest>(), buffer);
-    request.is_active = true;
+    request.is_active = request.is_missing_from_balance = true;
     *handle = request.handle;
   });
 }

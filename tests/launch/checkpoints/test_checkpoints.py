@@ -467,7 +467,7 @@ class Due(SaverTest):
     def test_a_stop_that_reaches_one_machine_first_is_a_last_commit(self):
         run = self.running(*SPARES, "--grace", 600)
         self.give_notice(0)
-        wait_until(lambda: len(self.stored("*/*/*.manifest")) == 8, "the copies")
+        wait_until(lambda: len(self.stored("*/*/*.manifest")) >= 8, "the copies")
         self.give_notice(1, 2, 3)
         run.process.wait()
         self.assertIn("will not outlast", run.err)

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include <algorithm>
 
 #include "checkpoint/rules/choice.h"
@@ -56,20 +58,43 @@ TEST(CheckpointPlacement, NamedRacksCountWhereverTheirMachinesAreListed) {
   EXPECT_TRUE(Layout(machines).rank_with_both_in_one_rack(Layout(machines).holders()));
 }
 
-TEST(CheckpointPlacement, LeavingMachinesKeepTheirCopiesOnThoseThatStay) {
+TEST(CheckpointPlacement, ASmallerRackHoldsTheCopiesOfUpToFourMachinesEach) {
+  for (int count = 2; count <= 12; ++count) {
+    for (int small = 1; 2 * small <= count; ++small) {
+      std::vector<Machine> machines = in_a_row(count);
+      for (Machine& each : machines) each.rack = (each.position + small) % count < small;
+      const Layout layout(machines);
+      const std::vector<RankId> holders = layout.holders_across_racks();
+      EXPECT_EQ(layout.rank_with_both_in_one_rack(holders).has_value(), count > 5 * small);
+      EXPECT_EQ(layout.has_unequal_loads(holders), 2 * small < count);
+      for (int at = 0; at < count; ++at) {
+        EXPECT_NE(holders[at], at);
+        EXPECT_LE(std::ranges::count(holders, at), 4);
+      }
+    }
+  }
+}
+
+TEST(CheckpointPlacement, EveryPieceGetsTwoCopiesOnMachinesThatStay) {
+  const Layout layout(in_a_row(8));
+  const std::vector<RankId> holders = layout.holders();
   for (unsigned set = 1; set < 255; ++set) {
+    const auto stays = [&](RankId at) { return at != kNoHolder && (set >> at & 1) == 0; };
     std::vector<NodeId> leaving;
     for (int at = 0; at < 8; ++at) {
-      if ((set >> at & 1) != 0) leaving.push_back(at);
+      if (!stays(at)) leaving.push_back(at);
     }
-    const std::vector<RankId> holders = Layout(in_a_row(8)).holders(leaving);
+    const Layout::Moves moves = layout.moves_off(leaving, holders);
     const int staying = 8 - leaving.size();
+    std::vector<int> pieces(8);
     for (int at = 0; at < 8; ++at) {
-      EXPECT_NE(holders[at], at);
-      const bool is_last_to_stay = staying == 1 && (set >> at & 1) == 0;
-      EXPECT_EQ(set >> holders[at] & 1, is_last_to_stay);
-      EXPECT_LE(std::ranges::count(holders, at), 8 / staying + 1);
+      std::set<RankId> places{at, holders[at], moves.only_copies[at]};
+      EXPECT_GE(std::ranges::count_if(places, stays), 1);
+      places.insert(moves.second_copies[at]);
+      EXPECT_EQ(std::ranges::count_if(places, stays), std::min(2, staying));
+      for (const RankId place : places) pieces[std::max(place, 0)] += stays(place);
     }
+    EXPECT_LE(std::ranges::max(pieces), 16 / staying + 1);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "mpi/objects/request/message_balance.h"
+
 namespace sluice::mpi {
 namespace {
 
@@ -98,6 +100,7 @@ std::shared_ptr<SendRequest> AttachedBuffer::send(Call& call, const SendRequest&
     send->is_buffered = true;
   }
   call.endpoint().start(*send);
+  MessageBalance::on_started(*send);
   return send;
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "mpi/objects/request/attached_buffer.h"
+#include "mpi/objects/request/message_balance.h"
 
 namespace sluice::mpi {
 namespace {
@@ -28,6 +29,7 @@ class RequestPool {
     // No sanitizer would notice, since the memory stays in the pool.
     if (const auto* send = std::get_if<SendRequest>(&request.work))
       SLUICE_CHECK(!send->is_linked());
+    request.settle();
     request.work.emplace<std::monostate>();
     request.communicator = {};
     request.datatype = {};
@@ -192,11 +194,13 @@ void Request::start(Call& call) {
     if (send->done) *send = {send->destination, send->context, send->tag, send->data, send->mode};
     prepare(call, *send);
     mpi::start(call, *send);
+    MessageBalance::on_started(*send);
   } else if (auto* both = std::get_if<BothHalves>(&work)) {
     prepare(call, (*both)->receive);
     prepare(call, (*both)->send);
     mpi::start(call, (*both)->receive);
     mpi::start(call, (*both)->send);
+    MessageBalance::on_started((*both)->send);
   } else if (auto* task = std::get_if<OwnedTask>(&work)) {
     (*task)->prepare_next_run(call);
     call.start(**task);
@@ -205,7 +209,7 @@ void Request::start(Call& call) {
     buffered.cancelling = false;
     buffered.sent = buffer_for(call, *communicator).send(call, buffered.original);
   }
-  is_active = true;
+  is_active = is_missing_from_balance = true;
   was_seen_done = false;
 }
 
@@ -226,7 +230,22 @@ void Request::cancel(Call& call) {
   if (!done()) cancel_receive(call, std::get<ReceiveRequest>(work));
 }
 
-void Request::report(MPI_Status* status) const {
+void Request::settle() {
+  if (!is_missing_from_balance) return;
+  is_missing_from_balance = false;
+  if (const auto* receive = std::get_if<ReceiveRequest>(&work)) {
+    MessageBalance::on_ended(*receive);
+  } else if (const auto* send = std::get_if<SendRequest>(&work)) {
+    MessageBalance::on_ended(*send);
+  } else if (const auto* both = std::get_if<BothHalves>(&work)) {
+    MessageBalance::on_ended((*both)->receive);
+  } else if (const auto* buffered = std::get_if<BufferedSend>(&work); buffered && buffered->sent) {
+    MessageBalance::on_ended(*buffered->sent);
+  }
+}
+
+void Request::report(MPI_Status* status) {
+  settle();
   if (copies) copies->copy_out();
   if (const auto* receive = std::get_if<ReceiveRequest>(&work)) {
     return mpi::report(*communicator, *receive, status);

@@ -91,7 +91,9 @@ struct Request {
     return !task || (*task)->done();
   }
   // Once it is done: fills the status, and then fails if the request did.
-  void report(MPI_Status* status) const;
+  void report(MPI_Status* status);
+  // Enters its outcome into the MessageBalance, once for each start.
+  void settle();
 
   // All that the pool has made. A wait looks up every handle that it is given, so this is at hand.
   static inline constinit std::span<Request* const> by_index;
@@ -101,7 +103,8 @@ struct Request {
   bool is_persistent = false;
   bool is_active = false;      // started, and not yet completed by the program
   bool was_seen_done = false;  // by a call that reports so, which no cancel may undo
-  std::uint64_t serial = 0;    // how many requests have had this handle before
+  bool is_missing_from_balance = false;
+  std::uint64_t serial = 0;  // how many requests have had this handle before
   Ref<Communicator> communicator;
   Ref<Datatype> datatype;
   std::unique_ptr<BufferCopies> copies;  // mostly null
