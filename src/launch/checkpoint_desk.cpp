@@ -66,6 +66,8 @@ void post_user_signal(int signal) {
   if (desk) ++(signal == SIGUSR1 ? desk->sigusr1s : desk->sigusr2s);
 }
 
+bool has_copies_to_remove() { return desk && desk->work != Desk::Work::kUnfinished; }
+
 void close_checkpoint_desk(int exit_code) {
   if (desk && exit_code == 0) desk->remove_copies_if_finished();
 }

@@ -26,7 +26,10 @@ void post_ending();
 void post_spares_left(std::int32_t spares);
 void post_deadline(Time at);
 
-// With the whole job's exit code. It removes the local copies of a job that has finished.
+// Whether close_checkpoint_desk() would remove anything after a success.
+bool has_copies_to_remove();
+// With the whole job's final exit code, after its output and report. Where that is not known, do
+// not call it. It removes the local copies of a job that has finished.
 void close_checkpoint_desk(int exit_code);
 
 }  // namespace sluice::launch

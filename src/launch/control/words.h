@@ -33,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RanksAccount, attempt, failure, outcome, own_
                                    ignored_signals, heeded_signals)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Wish, number, drained_host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WishAnswer, number, refusal)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Account, ranks, leave, is_predecessor_gone, wish,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Account, ranks, leave, is_predecessor_gone, awaits_exit_code, wish,
                                    signalled_at_ns, written_at_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, attempt, machine, keeper, host)
 
@@ -54,6 +54,7 @@ enum class Word : std::uint8_t {
   kAnswer,    // WishAnswer
   kSucceed,   // the Presence of the keeper that had this one's seat
   kQuestion,  // a number, and a request for the status
+  kOver,      // nothing: the front writes the last output and the report, and may be silent
   kDismiss,   // the job's exit code, last of all
 
   // To the front.

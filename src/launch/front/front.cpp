@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 
 // For dismissed keepers to exit, and for srun or ssh to notice.
 constexpr Duration kDismissalLimit = 10s;
+constexpr Duration kRemovalLimit = 30s;  // before that, for them to remove their checkpoints
 
 }  // namespace
 
@@ -31,7 +32,10 @@ Front::Front(const RunOptions& options, Console& console, RankSessions& sessions
                     },
                     [this](KeeperId keeper) { return controller_.on_heard(keeper, os::now()); },
                     std::bind_front(&Front::on_word, this),
-                    std::bind_front(&Controller::on_line_closed, &controller_),
+                    [this](KeeperId keeper) {
+                      controller_.on_line_closed(keeper);
+                      if (dismissed_with_) removers_.erase(keeper);
+                    },
                     std::bind_front(&Front::on_successor, this)}),
       whereabouts_(options.keepers()) {
   streams_.emplace(options, console, loop_,
@@ -93,9 +97,14 @@ Ending Front::run() {
       !line.empty())
     say(line);
   const Report final_report = report(outcome);
-  // The output or the report may yet fail, and a watcher must not have heard of a success by then.
-  if (!is_any_keeper_watched_ || final_report.exit_code != 0)
+  // The output or the report may yet fail. Nobody may have heard of a success by then, and no
+  // checkpoint may have been removed.
+  if (final_report.exit_code == 0) removers_ = controller_.keepers_that_await_exit_code(os::now());
+  if (final_report.exit_code == 0 && (is_any_keeper_watched_ || !removers_.empty())) {
+    tell_keepers(Word::kOver);
+  } else {
     dismiss_keepers(final_report.exit_code);
+  }
   streams_.reset();
   signals_.reset();
 
@@ -127,7 +136,7 @@ void Front::turn(Time deadline) {
   if (os::now() > orphans_due_by_ && controller_.awaits_orphans())
     controller_.fail_for_good(launchers_failure(kOrphansStay));
   controller_.advance(os::now());
-  starter_->advance(controller_);
+  if (!controller_.is_over()) starter_->advance(controller_);
   questions_.advance(os::now());
   if (const std::int32_t left = controller_.spares_left();
       std::exchange(spares_told_of_, left) != left)
@@ -211,6 +220,11 @@ void Front::tell_machines(Word word, const Message& body) {
   for (const KeeperId keeper : controller_.roster()) switchboard_.line(keeper).send(word, body);
 }
 
+void Front::tell_keepers(Word word, const Message& body) {
+  for (KeeperId keeper = 0; keeper < options_.keepers(); ++keeper)
+    switchboard_.line(keeper).send(word, body);
+}
+
 void Front::begin_attempt() {
   // A forked keeper that is stopped or dead has no sweeper of its own to keep to its lease.
   const Record& record = controller_.record();
@@ -284,8 +298,13 @@ Outcome Front::final_outcome() {
 
 void Front::dismiss_keepers(int exit_code) {
   dismissed_with_ = exit_code;
-  for (KeeperId keeper = 0; keeper < options_.keepers(); ++keeper)
-    switchboard_.line(keeper).send(Word::kDismiss, exit_code);
+  tell_keepers(Word::kDismiss, exit_code);
+  // Once srun runs again it may have the step killed, in the middle of a removal.
+  const Time removals_due_by = os::now() + kRemovalLimit;
+  while (exit_code == 0 && !removers_.empty() && starter_->has_processes() &&
+         os::now() < removals_due_by && controller_.interrupted_by() == 0)
+    turn(kNever);
+  starter_->advance(controller_);
   const Time soon = os::now() + kFarewellLimit;
   Time limit = controller_.is_any_out_of_reach(os::now()) ? soon : os::now() + kDismissalLimit;
   // The ranks of a forked keeper that has died are owed their grace.
@@ -296,7 +315,7 @@ void Front::dismiss_keepers(int exit_code) {
   starter_.reset();
 }
 
-void Front::tell_watchers(int exit_code) {
+void Front::tell_exit_code(int exit_code) {
   watchers_.tell_end(exit_code);
   if (!starter_) return;
   watch_signals();

@@ -21,9 +21,9 @@ class Front : private Controller::Port {
   Front(const RunOptions& options, Console& console, RankSessions& sessions);
 
   // Returns when the report has been written. The keepers have then been dismissed, unless one of
-  // them has a watcher.
+  // them has a watcher, or checkpoints to remove.
   Ending run();
-  void tell_watchers(int exit_code);
+  void tell_exit_code(int exit_code);  // the final one
 
  private:
   std::unique_ptr<Starter> start_keepers();
@@ -34,6 +34,7 @@ class Front : private Controller::Port {
   void on_word(KeeperId keeper, Word word, const Message& body);
   void on_child_exited(const EndedChild& child);
   void tell_machines(Word word, const Message& body = {});
+  void tell_keepers(Word word, const Message& body = {});
   void dismiss_keepers(int exit_code);
   Outcome final_outcome();
   KeepersDoor::Handlers door_handlers();
@@ -86,6 +87,7 @@ class Front : private Controller::Port {
   std::int32_t spares_told_of_ = options_.spares;
   std::optional<int> dismissed_with_;
   bool is_any_keeper_watched_ = false;
+  std::set<KeeperId> removers_;  // of checkpoints, until they have hung up
   Time grace_ends_at_{};  // after the latest failure
 };
 

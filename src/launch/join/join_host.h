@@ -25,6 +25,9 @@ class JoinHost {
   // Waits for all machines. Throws LaunchError, having told those that came, if some do not.
   AgentSetup gather();
 
+  // Last of all, for guests that have checkpoints to remove; see success.h. It runs the loop.
+  void confirm_success();
+
   // `sluice status --join` calls at the same port.
   using StatusHandler = std::function<void(Door&, Door::Caller, const Message&)>;
   void pass_status_requests_to(StatusHandler handler) { on_status_ = std::move(handler); }
@@ -93,6 +96,7 @@ class JoinHost {
   std::map<std::string, CheckIn> check_ins_;  // by attempt; see check_in.h
   Time next_look_{};
   std::optional<Message> news_of_failure_;
+  std::vector<Door::Caller> await_success_;
   StatusHandler on_status_;
   WholenessCheck ask_whether_whole_;
   Door door_;

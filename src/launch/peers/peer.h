@@ -19,7 +19,7 @@ class Peer : private Regrouping::Port {
   Peer(const RunOptions& options, Console& console, RankSessions& sessions);
 
   Ending run();
-  void tell_watchers(int exit_code);
+  void tell_exit_code(int exit_code);  // this machine's final one
 
  private:
   void turn();
@@ -34,6 +34,7 @@ class Peer : private Regrouping::Port {
   void fail_for_good(const JobFailure& failure);
   void on_status_request(Door& door, Door::Caller caller, const Message& request);
   Duration jobs_age() const { return Duration(regrouping_.standing().age_ns); }
+  std::optional<int> pass_on_final_code(int own);
   void give_up();
   Ending conclude();
 

@@ -24,7 +24,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, keeper, reaches, card, process, tic
                                    backed_ago_ns, lent_ago_ns, lent_to_any_ago_ns, attempt, seed,
                                    phase, has_accepted, have_all_accepted, sees_it_run, has_enough,
                                    may_run_elsewhere, may_have_run_elsewhere, news, outcome,
-                                   is_overruled)
+                                   is_overruled, final_code)
 
 namespace launch {
 
@@ -364,6 +364,7 @@ void PeerNetwork::advance() {
                                    own.phase,
                                    own.have_all_accepted,
                                    own.news,
+                                   own.final_code,
                                    account,
                                    own.stop,
                                    own.is_stop_certain,

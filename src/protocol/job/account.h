@@ -58,6 +58,7 @@ struct Account {
   // It has been started afresh, and has proven that no process is left of the keeper that had its
   // seat, nor of that one's ranks.
   bool is_predecessor_gone = false;
+  bool awaits_exit_code = false;  // the final one, to remove its checkpoints if that is 0
   Wish wish;
   // On the keeper's clock: when it last had SIGUSR1 and SIGUSR2 itself, and when it wrote this.
   std::map<int, std::int64_t> signalled_at_ns;

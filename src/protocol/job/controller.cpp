@@ -223,6 +223,17 @@ bool Controller::is_any_out_of_reach(Time now) const {
       keepers_, [now](const Keeper& keeper) { return now - keeper.heard_at > kFresh; });
 }
 
+std::set<KeeperId> Controller::keepers_that_await_exit_code(Time now) const {
+  std::set<KeeperId> all;
+  for (KeeperId id = 0; id < std::ssize(keepers_); ++id) {
+    const Keeper& keeper = keepers_[id];
+    if (keeper.account.awaits_exit_code && !keeper.is_line_closed && !keeper.why_gone &&
+        now - keeper.heard_at <= kFresh)
+      all.insert(id);
+  }
+  return all;
+}
+
 bool Controller::may_all_have_died(Time now) const {
   const bool has_any_hung_up = std::ranges::any_of(keepers_, &Keeper::is_line_closed);
   return now - last_heard_any_ >

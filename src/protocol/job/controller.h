@@ -144,6 +144,7 @@ class Controller {
   // Whether its host may have rebooted, and would be of use.
   bool needs_successor(KeeperId keeper, Time now) const;
   bool is_any_out_of_reach(Time now) const;
+  std::set<KeeperId> keepers_that_await_exit_code(Time now) const;  // and are in reach
   bool may_all_have_died(Time now) const;  // by their silence
   // Past if its ranks are known to be gone, or have no lease.
   Time end_of_open_lease(KeeperId keeper) const;

@@ -103,6 +103,7 @@ void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
       backed_at_ = std::max(backed_at_, written_after - Duration(other.backed_ago_ns));
   }
   own_.have_all_accepted |= other.have_all_accepted;
+  if (other.final_code) own_.final_code = other.final_code;
   if (other.sees_it_run || other.has_enough) waiting_since_ = now;
   if (other.news <= own_.news) return;
   own_.is_overruled = other.is_overruled;
@@ -209,6 +210,7 @@ void Regrouping::adopt(const Plan& plan, Time now) {
           .longest_grace_ns = own_.longest_grace_ns,
           .account = {.ranks = {.attempt = plan.attempt},
                       .leave = own_.account.leave,
+                      .awaits_exit_code = own_.account.awaits_exit_code,
                       .wish = own_.account.wish},
           .is_stop_certain = own_.is_stop_certain,
           .spares_left = own_.spares_left,
@@ -479,6 +481,13 @@ bool Regrouping::is_over(Time now, bool is_hurried) const {
   return !own_.account.wish.is_a_stop() && std::ranges::all_of(peers_, [&](const Peer& peer) {
     return !peer.standing || peer.standing->news == News::kJobsEnd ||
            ended_at_ - peer.heard_at > patience;
+  });
+}
+
+bool Regrouping::does_any_lack_final_code() const {
+  return std::ranges::any_of(peers_, [](const Peer& peer) {
+    return peer.standing && peer.standing->account.awaits_exit_code && !peer.standing->final_code &&
+           !peer.is_line_closed && !peer.is_gone;
   });
 }
 

@@ -89,6 +89,7 @@ struct Standing {
   News news = News::kNone;
   Outcome outcome;            // if there is news
   bool is_overruled = false;  // as Controller::has_overruled()
+  std::optional<std::int32_t> final_code;  // machine 0's, after its report
 };
 
 // The owner calls advance() after each event, and at least once in each kPulseInterval.
@@ -138,6 +139,8 @@ class Regrouping : private Controller::Port {
   void on_wish(const Wish& wish);
   // Our attempt's failure then ends the job, whatever the controller thinks.
   void forbid_restarts() { may_restart_ = false; }
+  void set_final_code(std::int32_t code) { own_.final_code = code; }
+  void await_final_code() { own_.account.awaits_exit_code = true; }
   void advance(Time now);
 
   const Standing& standing() const { return own_; }
@@ -155,6 +158,7 @@ class Regrouping : private Controller::Port {
   bool lacks_plan(KeeperId keeper) const;
   // These are for when no attempt runs here. After the first, all who could be told have been.
   bool is_over(Time now, bool is_hurried = false) const;
+  bool does_any_lack_final_code() const;  // that awaits it
   bool has_waited_in_vain(Time now) const;
   bool may_leave(Time now) const;  // if we are to, and the others can do without us
   std::vector<NodeId> missing_machines(Time now) const;  // as far as we can tell
