@@ -66,6 +66,12 @@ void post_user_signal(int signal) {
   if (desk) ++(signal == SIGUSR1 ? desk->sigusr1s : desk->sigusr2s);
 }
 
+const Desk* checkpoint_desk() { return desk; }
+
+bool has_rank_had_sigterm_at_desk() { return desk && desk->has_rank_had_sigterm; }
+
+bool has_work_finished_at_desk() { return desk && desk->work == Desk::Work::kFinished; }
+
 bool has_copies_to_remove() { return desk && desk->work != Desk::Work::kUnfinished; }
 
 void close_checkpoint_desk(int exit_code) {

@@ -2,6 +2,7 @@
 // checkpoint/store/desk.h), which the processes that it forks share. Without one these do nothing.
 #pragma once
 
+#include "checkpoint/store/desk.h"
 #include "launch/run_options.h"
 
 namespace sluice::launch {
@@ -25,6 +26,11 @@ void post_ending();
 // How many more machines the job could replace.
 void post_spares_left(std::int32_t spares);
 void post_deadline(Time at);
+
+const checkpoint::Desk* checkpoint_desk();  // to read; null if there is none
+// What the library has seen in the latest attempt.
+bool has_rank_had_sigterm_at_desk();
+bool has_work_finished_at_desk();  // all ranks have reached MPI_Finalize without a signal
 
 // Whether close_checkpoint_desk() would remove anything after a success.
 bool has_copies_to_remove();

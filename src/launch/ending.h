@@ -17,7 +17,8 @@
 #include "protocol/job/controller.h"
 
 namespace sluice {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StopRequests, by_user, by_time_limit, signalled_hosts, machine)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StopRequests, by_user, by_time_limit, signalled_hosts, machine,
+                                   has_met_ranks)
 }  // namespace sluice
 
 namespace sluice::launch {

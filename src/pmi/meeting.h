@@ -47,6 +47,7 @@ inline int barrier_count(const JobShape& shape) { return shape.nodes > 1 ? 2 : 1
 inline constexpr char kFarewell = 'F';
 inline constexpr char kFarewellInShutdown = 'S';   // the ranks have finalized, but must not succeed
 inline constexpr char kFarewellAtTimeLimit = 'T';  // likewise
+inline constexpr char kFarewellAtStop = 'U';       // likewise
 
 // Ends a job that cannot start, with one line. Many processes may have the same to say. Only one
 // on each host does, and hosts cannot agree before the job has started. So the higher their `turn`,

@@ -33,8 +33,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RanksAccount, attempt, failure, outcome, own_
                                    ignored_signals, heeded_signals)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Wish, number, drained_host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WishAnswer, number, refusal)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Account, ranks, leave, is_predecessor_gone, awaits_exit_code, wish,
-                                   signalled_at_ns, written_at_ns)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Account, ranks, leave, is_predecessor_gone, awaits_exit_code,
+                                   wish, signalled_at_ns, written_at_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, attempt, machine, keeper, host)
 
 namespace launch {

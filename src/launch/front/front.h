@@ -58,7 +58,6 @@ class Front : private Controller::Port {
   std::string host_of(KeeperId keeper) const override;
   bool is_called(KeeperId keeper, const std::string& host) const override;
   bool share_a_host(KeeperId one, KeeperId other) const override;
-  bool is_own_host_signalled() const override { return sessions_.has_sweeper_had_sigterm(); }
 
   const RunOptions& options_;
   Console& console_;
@@ -88,7 +87,7 @@ class Front : private Controller::Port {
   std::optional<int> dismissed_with_;
   bool is_any_keeper_watched_ = false;
   std::set<KeeperId> removers_;  // of checkpoints, until they have hung up
-  Time grace_ends_at_{};  // after the latest failure
+  Time grace_ends_at_{};         // after the latest failure
 };
 
 }  // namespace sluice::launch

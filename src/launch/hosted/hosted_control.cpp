@@ -47,7 +47,7 @@ void HostedControl::stop_ranks(const StopRequests& why) {
     return each.by_user != 0 || each.by_time_limit != 0;
   };
   if (!is_an_order(why) || is_an_order(own_) || of_subtree_ || machine_.has_ended()) return;
-  own_.merge({.by_user = why.by_user, .by_time_limit = why.by_time_limit});
+  own_.merge({.by_user = why.by_user, .by_time_limit = why.by_time_limit, .has_met_ranks = 1});
   machine_.request_stop(own_);
   order_ = why.by_time_limit != 0
                ? time_limit_failure(options_.time_limit.value_or(Duration{}))
@@ -65,6 +65,10 @@ bool HostedControl::close_account() {
   if (machine_.stop_requests() && own_ == StopRequests{}) {
     signal_due_by_ = std::min(signal_due_by_, os::now() + kSignalSpread);
     if (os::now() < signal_due_by_) return false;
+  }
+  if (witness_.has_had_sigterm()) {
+    own_.has_met_ranks = 1;
+    machine_.request_stop(own_);
   }
   of_subtree_ = machine_.stop_requests_of_subtree();
   return true;

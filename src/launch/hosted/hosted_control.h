@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/ending.h"
+#include "launch/process/group_witness.h"
 #include "os/event_loop.h"
 #include "protocol/agent/machine.h"
 
@@ -11,7 +12,7 @@ namespace sluice::launch {
 // one host. So each agent adds its own to the job's StopRequests, and all reach one verdict.
 class HostedControl : private Controller::Port {
  public:
-  // SIGTERM must be blocked.
+  // SIGTERM must be blocked, and the agent must still be in a rank's process group.
   HostedControl(const RunOptions& options, Machine& machine, os::EventLoop& loop);
 
   std::string on_wish(const Wish& wish);
@@ -33,6 +34,7 @@ class HostedControl : private Controller::Port {
   void say(const std::string& /*line*/) override {}  // the verdict, which one machine gives
   std::string host_of(KeeperId machine) const override;
 
+  const GroupWitness witness_;
   const RunOptions& options_;
   Machine& machine_;
   Controller controller_;

@@ -90,7 +90,8 @@ void HostedSupervisor::run() {
   } while (!is_over());
   if (const std::optional<std::string> trouble = wait_for_report(kNever)) say(*trouble);
   const std::optional<JobFailure> shutdown = control_.verdict();
-  if (shutdown && self_ == 0) say(os::fatal_line(shutdown->cause));
+  if (shutdown && self_ == 0)
+    say(shutdown->exit_code == kExitStopped ? shutdown->cause : os::fatal_line(shutdown->cause));
   wait_for(lines_to_say_, kNever);
   // MPI_Finalize still succeeds after a shutdown or such a loss, since a program may save its
   // results after it.
@@ -107,6 +108,7 @@ void HostedSupervisor::run() {
   wait_for(parting, kNever);
   ranks_.say_farewell(!shutdown                               ? pmi::kFarewell
                       : shutdown->exit_code == kExitTimeLimit ? pmi::kFarewellAtTimeLimit
+                      : shutdown->exit_code == kExitStopped   ? pmi::kFarewellAtStop
                                                               : pmi::kFarewellInShutdown);
   // An abort would cut a core dump short, and only the crashed rank's machine knows when that ends.
   const bool may_dump_elsewhere = failure && failure->blame == Blame::on_rank() &&

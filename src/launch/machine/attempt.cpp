@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include "launch/checkpoint_desk.h"
 #include "launch/machine/kept_agent.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
@@ -143,6 +144,11 @@ void Attempt::obey(int signal) {
 void Attempt::leave(Leave why) {
   if (why == Leave::kDrained) to_agent_.send(Word::kLeave);
   if (why > Leave::kDrained) pass_on(SIGTERM);
+}
+
+void Attempt::tell_of_spares(std::int32_t left) {
+  post_spares_left(options_.restarts_used < options_.restarts ? left : 0);
+  to_agent_.send(Word::kSpares, left);
 }
 
 void Attempt::relay_user_signal(int signal) {

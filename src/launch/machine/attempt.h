@@ -39,7 +39,7 @@ class Attempt {
   void stop(const StopRequests& why) { to_agent_.send(Word::kStop, why); }
   // For a SIGUSR1 or SIGUSR2 that a scheduler may have sent to the agent too.
   void relay_user_signal(int signal);
-  void tell_of_spares(std::int32_t left) { to_agent_.send(Word::kSpares, left); }
+  void tell_of_spares(std::int32_t left);
   void kill_within(Duration time);
   void on_child_exited(const EndedChild& child);
   void on_child_stopped_or_continued(pid_t child, bool is_stopped);

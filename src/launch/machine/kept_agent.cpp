@@ -122,7 +122,7 @@ class KeptAgent : private Overseer {
   void on_frame(const Message& frame) {
     line_.on_frame(frame, [this](Word word, const Message& body) {
       if (!supervisor_) return;
-      if (word == Word::kLeave) supervisor_->interrupt(SIGTERM);
+      if (word == Word::kLeave) supervisor_->leave();
       if (word == Word::kStop) supervisor_->stop(body.get<StopRequests>());
       if (word == Word::kSpares && supervisor_->status_service())
         supervisor_->status_service()->set_spares_left(body.get<std::int32_t>());

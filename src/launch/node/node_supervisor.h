@@ -79,6 +79,7 @@ class NodeSupervisor {
 
   // Orders. Handlers on the loop may give them. Only the first interrupt and failure count.
   void interrupt(int signal);
+  void leave();  // for a drain
   void stop(const StopRequests& why);
   void end_at_once();
   void fail(const std::string& what, int exit_code, Blame blame = {}) {
@@ -107,7 +108,11 @@ class NodeSupervisor {
   std::optional<StopRequests> own_stop_requests() const;
   void tell_of_exit(RankId rank, int wait_status);
   bool may_have_obeyed_sigterm(const EndedChild& child, RankId rank) const;
+  bool has_a_rank_had_a_handler() const;
+  bool may_a_rank_have_obeyed_sigterm() const;
+  bool is_known_to_have_finished() const;
   bool may_have_obeyed_a_shutdown() const;
+  bool may_sigterm_have_met_ranks() const;
   Time exit_is_held_until() const;
   void release_held_exit();
   std::string name_of(NodeId machine) const;
@@ -171,13 +176,17 @@ class NodeSupervisor {
   Time grace_ends_at_ = kNever;  // that of SIGTERM
   Time terminated_at_ = kNever;
   Time ranks_ended_at_ = kNever;
-  Time sigterm_may_come_until_{};  // that of a shutdown which has ended a rank
+  bool has_sigterm_met_ranks_ = false;
+  Time sigterm_counts_until_{};     // after their end, since they may have had it first
+  bool is_signalled_late_ = false;  // long after another machine
+  Time sigterm_may_come_until_{};   // that of a shutdown which has ended a rank
   struct HeldExit {
     RankId rank;
     int wait_status;
   };
   std::optional<HeldExit> held_exit_;
   bool may_a_rank_have_obeyed_sigterm_ = false;
+  bool has_a_rank_ended_with_a_handler_ = false;
   bool has_sigterm_killed_a_wrapper_ = false;
   std::set<RankId> sent_sigterm_;
   std::set<RankId> wrapped_;  // ranks whose program was below a wrapper when the job started

@@ -1,8 +1,8 @@
 // Who has asked an attempt's ranks to stop.
 //
-// A program answers SIGTERM with a checkpoint and exit code 0, whoever has sent it. So its exit
-// code cannot tell a stop that the user wanted from a host's shutdown, which leaves the job half
-// done. This record can. It is the user's stop only with evidence of that.
+// A program answers SIGTERM with a checkpoint and exit code 0, whoever has sent it. So ranks that
+// were asked to stop have not finished, whatever they exit with. Who has asked decides only whether
+// the job is restarted, and it is the user's stop only with evidence of that.
 #pragma once
 
 #include "base/types.h"
@@ -19,6 +19,7 @@ struct StopRequests {
   void merge(const StopRequests& other) {
     by_user |= other.by_user;
     by_time_limit |= other.by_time_limit;
+    has_met_ranks |= other.has_met_ranks;
     signalled_hosts += other.signalled_hosts;
     if (machine < 0) machine = other.machine;
   }
@@ -32,10 +33,11 @@ struct StopRequests {
 
   bool operator==(const StopRequests&) const = default;
 
-  std::uint32_t by_user = 0;  // 1 for a signal to the command that the user typed
-  std::uint32_t by_time_limit = 0;
+  std::uint16_t by_user = 0;  // 1 for a signal to the command that the user typed
+  std::uint16_t by_time_limit = 0;
   std::uint32_t signalled_hosts = 0;  // on which SIGTERM went to our other processes too
-  NodeId machine = -1;                // one on which it was sent while ranks ran
+  NodeId machine = -1;                // one on which SIGTERM may have reached running ranks
+  std::uint32_t has_met_ranks = 0;    // 1 if some request certainly has
 };
 
 }  // namespace sluice

@@ -86,6 +86,9 @@ void Controller::on_account(KeeperId keeper, const Account& account, Time heard_
     were_ranks_interrupted_ |= ranks.were_interrupted;
     if (ranks.own_stop && ranks.own_stop != before.ranks.own_stop)
       on_stopped(keeper, *ranks.own_stop, heard_at);
+    // Its agent has seen the ranks finish, so a signal to its keeper has stopped nobody.
+    if (!ranks.own_stop && ranks.outcome && ranks.outcome->kind != Outcome::Kind::kFailed)
+      terminations_.on_agents_account(*machine_of(keeper), {});
     if (ranks.hearsay != before.ranks.hearsay && can_explain_failure(heard_at))
       on_hearsay(ranks.hearsay, heard_at);
   }

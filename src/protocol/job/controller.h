@@ -76,8 +76,6 @@ class Controller {
     }
     // Whether the user has given one host two names.
     virtual bool share_a_host(KeeperId one, KeeperId other) const { return one == other; }
-    // SIGTERM has gone to every process of the front's host, and not only to the front.
-    virtual bool is_own_host_signalled() const { return false; }
   };
 
   Controller(const Config& config, Port& port, Time now);
@@ -145,7 +143,7 @@ class Controller {
   bool needs_successor(KeeperId keeper, Time now) const;
   bool is_any_out_of_reach(Time now) const;
   std::set<KeeperId> keepers_that_await_exit_code(Time now) const;  // and are in reach
-  bool may_all_have_died(Time now) const;  // by their silence
+  bool may_all_have_died(Time now) const;                           // by their silence
   // Past if its ranks are known to be gone, or have no lease.
   Time end_of_open_lease(KeeperId keeper) const;
   int interrupted_by() const { return interrupted_by_; }
@@ -153,7 +151,7 @@ class Controller {
   bool has_user_waited_enough(Time now) const { return now >= leave_at_; }
   bool is_over() const { return is_over_; }
   const Outcome& outcome() const { return outcome_; }  // of the latest attempt, so far
-  // Whether that is our own, for a shutdown or the time limit, and no machine's.
+  // Whether that is our own, for a stop, a shutdown or the time limit, and no machine's.
   bool has_overruled() const { return has_overruled_; }
 
  private:
@@ -196,7 +194,7 @@ class Controller {
   void keep_time_limit(Time now);
   void kill_for_user(Time now);
   bool is_on_the_only_host(KeeperId keeper) const;  // that has ranks
-  bool is_own_host_shutting_down() const;
+  bool were_ranks_asked_to_stop(const StopRequests& all) const;
   bool is_attempt_over(Time now) const;
   bool has_our_absence_failed_it() const;
   void judge_stop_requests(Time now);

@@ -90,16 +90,18 @@ bool Controller::is_on_the_only_host(KeeperId keeper) const {
                              [&](KeeperId id) { return port_.share_a_host(id, keeper); });
 }
 
-bool Controller::is_own_host_shutting_down() const {
-  return own_stop_requests_.by_user != 0 && !terminations_.are_all_machines_signalled() &&
-         were_ranks_interrupted_ && port_.is_own_host_signalled();
+// A SIGTERM that we have passed on ourselves cannot have reached the ranks before their agents.
+bool Controller::were_ranks_asked_to_stop(const StopRequests& all) const {
+  const bool is_only_ours = config_.post == Post::kFront && own_stop_requests_.by_user != 0 &&
+                            !terminations_.is_any_machine_signalled();
+  return all.has_met_ranks != 0 || (all.machine >= 0 && !is_only_ours);
 }
 
 bool Controller::is_attempt_over(Time now) const {
   const auto hosts = static_cast<std::uint32_t>(config_.machines);
   const bool needs_no_restart = pooled_stops_ && pooled_stops_->asker(hosts) != Asker::kMachine;
-  const bool awaits_signals = now < signals_known_at_ && !pooled_stops_ &&
-                              (own_stop_requests_.by_user == 0 || is_own_host_shutting_down());
+  const bool awaits_signals =
+      now < signals_known_at_ && !pooled_stops_ && own_stop_requests_.by_user == 0;
   if (awaits_signals) return false;
   if (needs_no_restart || (config_.post == Post::kOwnMachine && has_any_ended_)) return true;
   return std::ranges::none_of(roster(), [&](KeeperId id) { return machine_of(id).has_value(); });
@@ -134,8 +136,10 @@ void Controller::judge_stop_requests(Time now) {
                              (pooled_stops_ && outcome_.kind == Outcome::Kind::kFinished);
   if (asker == Asker::kTimeLimit && is_unfinished && outcome_.exit_code != kExitTimeLimit)
     overrule(time_limit_failure(config_.time_limit.value_or(Duration{})));
-  if (outcome_.exit_code == 0 && is_own_host_shutting_down())
-    overrule(launchers_failure("the host of sluice run is shutting down"));
+  if (asker != Asker::kMachine && outcome_.exit_code == 0 && were_ranks_asked_to_stop(all)) {
+    outcome_ = Outcome::spoilt(kStoppedInGoodOrder, kExitStopped);
+    has_overruled_ = true;
+  }
   if (asker != Asker::kMachine) return;
   if (outcome_.blame.kind != Blame::Kind::kMachine)
     overrule(shutdown_failure(all.machine, name_of(all.machine)));

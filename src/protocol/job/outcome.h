@@ -9,6 +9,7 @@ namespace sluice {
 // EX_TEMPFAIL: the same job may well succeed on other machines.
 inline constexpr std::int32_t kExitLostMachine = 75;
 inline constexpr std::int32_t kExitTimeLimit = 124;  // as timeout(1) has it
+inline constexpr std::int32_t kExitStopped = 143;    // as a shell has it for SIGTERM
 // In JobFailure::declared_by, for a failure that no agent knows of yet.
 inline constexpr NodeId kDeclaredByLauncher = -1;
 
@@ -23,6 +24,8 @@ inline JobFailure time_limit_failure(Duration limit) {
 }
 
 inline constexpr const char* kStoppedByCommand = "the job was ended by sluice stop";
+inline constexpr const char* kStoppedInGoodOrder =
+    "the ranks were asked to stop, and have ended in good order; the job counts as unfinished";
 
 inline JobFailure shutdown_failure(NodeId machine, const std::string& its_name) {
   return launchers_failure(its_name + " is shutting down", Blame::on_machine(machine));
@@ -32,7 +35,7 @@ struct Outcome {
   // From the mildest to the gravest.
   enum class Kind : std::uint8_t {
     kFinished,  // every rank has, with whatever exit code
-    kSpoilt,    // they have, but their output or work that they left running may be lost
+    kSpoilt,    // they have ended, but were asked to, or some of their output or work may be lost
     kFailed,    // there was a job-fatal error
   };
 

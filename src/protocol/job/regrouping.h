@@ -87,8 +87,8 @@ struct Standing {
   std::map<KeeperId, std::int64_t> lent_ago_ns;
   std::int64_t lent_to_any_ago_ns = 0;
   News news = News::kNone;
-  Outcome outcome;            // if there is news
-  bool is_overruled = false;  // as Controller::has_overruled()
+  Outcome outcome;                         // if there is news
+  bool is_overruled = false;               // as Controller::has_overruled()
   std::optional<std::int32_t> final_code;  // machine 0's, after its report
 };
 

@@ -9,13 +9,16 @@ void Terminations::on_keeper_signalled(NodeId machine, bool is_on_purpose, bool 
                                        Time now) {
   first_signalled_at_ = std::min(first_signalled_at_, now);
   Machine& signalled = machines_.at(machine);
-  signalled.is_signalled = true;
+  // Hosts that shut down in turn are no stop of the whole job.
+  signalled.is_signalled |= is_on_purpose || now <= first_signalled_at_ + kSignalSpread;
   signalled.is_on_purpose |= is_on_purpose;
   if (!signalled.has_account) signalled.was_cut_short |= had_ranks;
 }
 
 void Terminations::on_agents_account(NodeId machine, const StopRequests& account) {
-  orders_.merge({.by_user = account.by_user, .by_time_limit = account.by_time_limit});
+  orders_.merge({.by_user = account.by_user,
+                 .by_time_limit = account.by_time_limit,
+                 .has_met_ranks = account.has_met_ranks});
   machines_.at(machine).has_account = true;
   machines_[machine].was_cut_short = account.machine >= 0;
 }
@@ -39,10 +42,6 @@ StopRequests Terminations::requests() const {
                .machine = machines_[id].was_cut_short ? id : -1});
   }
   return all;
-}
-
-bool Terminations::are_all_machines_signalled() const {
-  return std::ranges::all_of(machines_, &Machine::is_signalled);
 }
 
 // Unless it was sent on purpose, SIGTERM on a job's only host is as likely to be a shutdown.

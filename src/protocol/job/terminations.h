@@ -23,7 +23,6 @@ class Terminations {
   // How many hosts must have had SIGTERM for the stop to be the user's.
   std::uint32_t all_hosts(std::int32_t unsignalled_spares, bool do_all_share_a_host) const;
 
-  bool are_all_machines_signalled() const;
   bool is_any_machine_signalled() const { return first_signalled_at_ != kNever; }
 
  private:

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "os/clock.h"
+#include "os/exit_status.h"
 #include "os/local_socket.h"
 #include "pmi/meeting.h"
 
@@ -81,6 +82,7 @@ int AgentLine::code_if_cut_short() const {
   constexpr int kAsTimeoutHasIt = 124;
   const std::optional<char> word = last_word();
   if (word == pmi::kFarewellAtTimeLimit) return kAsTimeoutHasIt;
+  if (word == pmi::kFarewellAtStop) return os::exit_code_for_signal(SIGTERM);
   return word == pmi::kFarewellInShutdown ? EX_TEMPFAIL : 0;
 }
 

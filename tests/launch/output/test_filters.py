@@ -55,12 +55,14 @@ class Filters(LaunchTest):
         run.wait_ready(1)
         run.signal_every_process(signal.SIGTERM)
         self.assertGreater(run.code, 0)
+        self.assertRegex(run.err, "had killed a filter|was killed by SIGTERM")
 
     def test_a_signal_that_kills_a_filter_started_along_with_the_program_is_no_success(self):
         run = self.start("-n", 1, "bash", "-c", f"exec {subject()} checkpoint 7> >(gzip > out.gz)")
         run.wait_ready(1)
         run.signal_every_process(signal.SIGTERM)
         self.assertGreater(run.code, 0)
+        self.assertRegex(run.err, "had killed a filter|was killed by SIGTERM")
 
     def start_behind(self, command, *options, then=""):
         """The filter is at work before the program starts, and has been started by its shell."""

@@ -95,7 +95,7 @@ class Table:
         self.begin(2, 1)
         self.assert_succeeds(self.type_on(2, "stop"))
         self.assertEqual(([run.code for run in self.jobs], self.printed("saved")),
-                         ([0] * len(self.jobs), 2), self.said())
+                         ([143] * len(self.jobs), 2), self.said())
         self.assertEqual((self.report()["attempts"], self.report()["lost_machines"]), (1, []))
 
     def check_stop_without_a_handler(self):
@@ -252,13 +252,13 @@ class WithoutRestarts(LaunchTest):
         wait_until(lambda: sum(len(run.lines("ready")) for run in runs) == 3, "the ranks")
 
     def test_a_stop_ends_each_form_of_job_and_a_drain_is_refused(self):
-        for program, code in (SAVES, 0), (DIES, 143):
+        for program, saved in (SAVES, 3), (DIES, 0):
             for runs in self.each_form(3, *program):
                 self.await_ranks(runs)
                 self.assert_refused(self.command("drain", os.uname().nodename), "--restarts")
                 self.assert_succeeds(self.command("stop"))
-                self.assertEqual([run.code for run in runs], [code] * len(runs), runs[0].err)
-                self.assertEqual(sum(len(run.lines("saved")) for run in runs), 0 if code else 3)
+                self.assertEqual([run.code for run in runs], [143] * len(runs), runs[0].err)
+                self.assertEqual(sum(len(run.lines("saved")) for run in runs), saved)
         self.assert_refused(self.command("stop"), "no job")
 
     def test_a_stop_at_the_joins_port(self):
@@ -267,7 +267,7 @@ class WithoutRestarts(LaunchTest):
                 for node in range(3)]
         self.await_ranks(runs)
         self.assert_succeeds(self.command("stop", "--join", f"127.0.0.1:{port}"))
-        self.assertEqual([(run.code, run.lines("saved")) for run in runs], [(0, ["saved"])] * 3)
+        self.assertEqual([(run.code, run.lines("saved")) for run in runs], [(143, ["saved"])] * 3)
         self.assertEqual(json.loads((self.directory / "report").read_text())["lost_machines"], [])
 
     def test_a_stop_under_another_launcher(self):
@@ -275,4 +275,4 @@ class WithoutRestarts(LaunchTest):
                                  env={"LD_LIBRARY_PATH": SLUICE.parents[1] / "lib"})
         self.await_ranks([run])
         self.assert_succeeds(self.command("stop"))
-        self.assertEqual((run.code, run.lines("saved")), (0, ["saved"] * 3), run.err)
+        self.assertEqual((run.code, run.lines("saved")), (143, ["saved"] * 3), run.err)

@@ -169,4 +169,5 @@ class Rules(LaunchTest):
         for run in runs[:2]:
             run.wait_ready(1)
         processes.send_signal([run.pid for run in runs[:2]], signal.SIGTERM)
-        self.assertEqual(self.ending(runs), ([0] * 3, 1))
+        self.assertEqual(self.ending(runs), ([143] * 3, 1))
+        self.assertEqual([len(run.lines("checkpoint")) for run in runs], [1, 1, 0])

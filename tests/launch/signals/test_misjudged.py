@@ -42,7 +42,7 @@ class Misjudged(LaunchTest):
                 program.wait_ready(1)
                 os.kill(run.pid, signal.SIGTERM)
                 wait_until(lambda: program.process.poll() is not None or run.process.poll(), "an end")
-        self.assertEqual((run.code, len(program.lines("checkpoint "))), (0, 1), run.err)
+        self.assertEqual((run.code, len(program.lines("checkpoint "))), (143, 1), run.err)
 
     def test_a_program_beside_an_mpi_helper_with_the_same_id_gets_its_signal(self):
         script = (f'"$@" sh -c "{until("go")}; exec {subject()} checkpoint" & program=$!; '
@@ -54,4 +54,4 @@ class Misjudged(LaunchTest):
         self.touch("go")
         run.wait_ready(1)
         os.kill(run.pid, signal.SIGTERM)
-        self.assertEqual((run.code, len(run.lines("checkpoint "))), (0, 1), run.err)
+        self.assertEqual((run.code, len(run.lines("checkpoint "))), (143, 1), run.err)

@@ -22,7 +22,8 @@ class Signals(hosted.Hosted, hydra.HydraTest):
                 run.wait_ready(6 // len(runs))
             yield runs
 
-    def assert_checkpoints(self, runs, number, code=0):
+    def assert_checkpoints(self, runs, number):
+        code = 143 if number == signal.SIGTERM else 0
         self.assertEqual([run.code for run in runs], [code] * len(runs), runs[0].err)
         self.assert_all_have_saved(runs, number)
         self.assertNotIn(FATAL, "".join(run.err for run in runs))
@@ -102,7 +103,8 @@ class Signals(hosted.Hosted, hydra.HydraTest):
         for runs in self.each_ready_form(*WRAPPER, subject(), "checkpoint"):
             for run in runs:
                 run.signal_every_process(signal.SIGTERM)
-            self.assert_checkpoints(runs, signal.SIGTERM, code=143)
+            self.assert_checkpoints(runs, signal.SIGTERM)
+            self.assertIn("had killed a wrapper", "".join(run.err for run in runs))
 
     def test_ranks_that_outstay_the_grace_are_killed(self):
         for runs in self.each_ready_form("--grace", 1.5, subject(), "stubborn"):

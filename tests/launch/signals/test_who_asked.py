@@ -24,7 +24,7 @@ PROGRAMS = [(*wrapper, STOPPABLE, handler)
             for wrapper, handler in itertools.product([(), WRAPPER], ["saves", "quits", "dies"])]
 SAVES = PROGRAMS[0]
 RESTART = ("--restarts", 1, "--spares", 1)
-OWN_CODES = {"saves": {0}, "quits": {1}, "dies": {143}}
+OWN_CODES = {"saves": {143}, "quits": {1}, "dies": {143}}
 
 
 class Table:
@@ -58,6 +58,11 @@ class Table:
         finished = sum(len(run.lines("finished")) for run in runs)
         self.assertEqual(finished, 2 if attempts > 1 else 0, said)
 
+    def assert_saved(self, runs, program=SAVES):
+        if "saves" in program:
+            self.assertEqual(sum(len(run.lines("saved")) for run in runs), 2)
+            self.assertNotIn("job-fatal", runs[0].err)
+
     def signal_hosts(self, hosts, numbers=(signal.SIGTERM,), name=None):
         """No process can act before all have the signal."""
         frozen = set().union(*map(self.freeze, hosts))
@@ -75,6 +80,7 @@ class Table:
         for runs, program in self.each_job(*options, programs=programs):
             self.terminate(runs)
             self.assert_ending(runs, OWN_CODES[program[-1]])
+            self.assert_saved(runs, program)
 
     def check_shutdown_without_restarts(self):
         for runs, _ in self.each_job():
@@ -97,7 +103,7 @@ class OverSsh(Table, ssh_hosts.SshTest):
         hosts = ",".join(map(network.address, range(3 if "--spares" in arguments else 2)))
         return [self.start("--hosts", hosts, *arguments)]
 
-    def test_the_users_sigterm_gives_the_programs_own_code(self):
+    def test_the_users_sigterm_gives_143_or_the_programs_error(self):
         self.check_users_sigterm()
 
     def test_a_shutdown_gives_75(self):
@@ -122,14 +128,15 @@ class OverSsh(Table, ssh_hosts.SshTest):
     def test_sigterm_to_every_host_is_the_users(self):
         for runs, _ in self.each_job(*RESTART, programs=[SAVES]):
             self.signal_hosts([0, 1, 2])
-            self.assert_ending(runs, {0})
+            self.assert_ending(runs, {143})
+            self.assert_saved(runs)
 
     def test_the_shutdown_of_the_fronts_host_is_no_success(self):
         [run] = self.launch("-n", 2, *SAVES)
         self.await_ranks([run])
         here = set(self.processes()) - {*self.processes_on(0), *self.processes_on(1)}
         processes.send_signal(here, signal.SIGTERM)
-        self.assertEqual((run.code, run.lines("saved")), (1, ["saved"] * 2), run.err)
+        self.assertEqual((run.code, run.lines("saved")), (143, ["saved"] * 2), run.err)
 
     def test_the_shutdown_of_the_last_host_that_is_left_is_no_success(self):
         hosts = ",".join(map(network.address, range(2)))
@@ -191,7 +198,7 @@ class UnderJoin(Table, ssh_hosts.HostsTest):
         return [self.start_host(host, *arguments)
                 for host in range(3 if "--spares" in arguments else 2)]
 
-    def test_the_users_sigterm_gives_the_programs_own_code(self):
+    def test_the_users_sigterm_gives_143_or_the_programs_error(self):
         self.check_users_sigterm(())
         self.check_users_sigterm(RESTART, [each for each in PROGRAMS if "saves" in each])
 
@@ -271,7 +278,8 @@ class UnderJoin(Table, ssh_hosts.HostsTest):
         for options in (), RESTART:
             for runs, _ in self.each_job(*options, programs=[SAVES]):
                 self.signal_hosts(range(len(runs)))
-                self.assert_ending(runs, {0})
+                self.assert_ending(runs, {143})
+                self.assert_saved(runs)
 
     def test_a_shutdown_that_reaches_the_sweeper_last_is_outlived(self):
         runs = self.launch("-n", 2, *RESTART, STOPPABLE, "dies")
@@ -315,8 +323,8 @@ class UnderSlurm(slurm.SlurmTest):
 
         wait_until(spares, "the spare")
         processes.send_signal(spares(), signal.SIGKILL)
-        network.run("scancel", "--me", "--signal=TERM")
-        self.assertEqual((run.code, run.lines("saved")), (0, ["saved"]), run.err)
+        network.run("scancel", "--partition=all", "--signal=TERM")
+        self.assertEqual((run.code, run.lines("saved")), (143, ["saved"]), run.err)
         self.assertEqual(json.loads((self.directory / "report").read_text())["lost_machines"], [])
         wait_until(lambda: not self.processes(), "the job to leave")
 

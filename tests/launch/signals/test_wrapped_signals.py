@@ -41,6 +41,7 @@ class WrappedSignals(hydra.HydraTest):
                 for wrappers in (hardy + WRAPPER, WRAPPER + hardy)]
         for number, run in runs:
             self.assert_checkpoints(run, 2, number, 128 + number)
+            self.assertIn("had killed a wrapper", run.err)
 
     def test_a_program_outlives_the_filter_that_the_signal_has_killed(self):
         """Its last line goes to the dead filter, so only the launcher can tell that it finished."""
@@ -128,7 +129,7 @@ class WrappedSignals(hydra.HydraTest):
             run = self.start("-n", 2, *wrappers, subject(), "checkpoint")
             run.wait_ready(2)
             os.kill(run.pid, number)
-            self.assert_checkpoints(run, 2, number, 0)
+            self.assert_checkpoints(run, 2, number, 143 if number == signal.SIGTERM else 0)
 
     def test_a_helper_in_another_namespace_with_the_same_id_is_not_taken_for_it(self):
         script = (f'"$@" sh -c "until [ -e go ]; do sleep 0.05; done; exec {subject()} checkpoint" & '
@@ -137,7 +138,7 @@ class WrappedSignals(hydra.HydraTest):
         run = self.start("-n", 1, "sh", "-c", script, "sh", *CONTAINER)
         run.wait_ready(1)
         os.kill(run.pid, signal.SIGTERM)
-        self.assert_checkpoints(run, 1, signal.SIGTERM, 0)
+        self.assert_checkpoints(run, 1, signal.SIGTERM, 143)
 
     def test_more_wrappers_than_the_launcher_has_descriptors_to_spare(self):
         run = self.start_command("prlimit", "--nofile=40", SLUICE, "run", "-n", 12, *WRAPPER,
@@ -155,7 +156,7 @@ class WrappedSignals(hydra.HydraTest):
             for run in runs:
                 os.kill(run.pid, signal.SIGTERM)
             for run in runs:
-                self.assert_checkpoints(run, 3 // len(runs), signal.SIGTERM, 0)
+                self.assert_checkpoints(run, 3 // len(runs), signal.SIGTERM, 143)
         runs = self.start_nodes(3, "-n", 3, *command)
         for run in runs:
             run.wait_ready(1)

@@ -48,13 +48,14 @@ class Shutdown(hosted.Hosted, slurm.SlurmTest):
         self.shut_down(1)
         self.assertTrue((self.directory / "late").exists(), run.err)
 
-    def test_a_sigterm_from_slurm_leaves_the_ranks_own_code(self):
+    def test_a_sigterm_from_slurm_gives_143_and_blames_no_machine(self):
         for hosts in "abc", "a":
             with self.subTest(hosts):
                 run = self.start_job(hosts)
-                network.run("scancel", "--me", "--signal=TERM")
-                self.assertEqual(run.code, 0, run.err)
-                self.assertNotIn("sluice:", run.err)
+                network.run("scancel", "--partition=all", "--signal=TERM")
+                self.assertEqual(run.code, 143, run.err)
+                self.assertEqual((run.err.count("sluice:"), run.err.count("asked to stop")), (1, 1))
+                self.assertEqual(self.report()["lost_machines"], [])
                 self.assertEqual(len(run.lines("saved")), len(hosts))
 
 

@@ -125,8 +125,7 @@ void Hosts::note_exit_code(std::int32_t code, const std::string& attempt) {
   }
   if (code != 0) return;
   has_succeeded_ = true;
-  if (attempts_.at(attempt).work_left > Duration{} && !has_user_stopped_it())
-    broken_ = "exit code 0 for an unfinished job";
+  if (attempts_.at(attempt).work_left > Duration{}) broken_ = "exit code 0 for an unfinished job";
 }
 
 void Hosts::strike(const Fault& fault, KeeperId id) {
@@ -263,6 +262,7 @@ void Hosts::stop_ranks(KeeperId id, const StopRequests& own) {
   }
   StopRequests& known = attempt.stops[ranks->machine];
   if (known == StopRequests{}) known = own;
+  known.has_met_ranks = own != StopRequests{} || known.has_met_ranks != 0;
   ranks->grace_ends_at = std::min(ranks->grace_ends_at, now_ + job_.grace);
   if (job_.bug != Bug::kAccountsOfStopsDropped) hosts_[id].account.ranks.own_stop = known;
   if (own != StopRequests{} && (!job_.checkpoint || !attempt.is_past_init))
