@@ -22,7 +22,8 @@ int sluice_checkpoint_due(int* due);
 int sluice_checkpoint_begin(const char** folder);
 
 /* Success means that the checkpoint outlives the loss of a machine. After a failure the one before
- * is still good. */
+ * is still good. It fails while any message of the program's has been sent and not received, and
+ * ends the job if such mistakes go on. */
 int sluice_checkpoint_commit(void);
 
 #ifdef __cplusplus

@@ -347,12 +347,18 @@ void Checkpoints::share_newest() {
 void Checkpoints::sweep() {
   const Stamp being_shared = sharing_ ? sharing_->in_progress() : Stamp{};
   const Share share = job_.share();
-  sweeper_.start([this, ledger = job_.ledger, being_shared, share,
+  sweeper_.start([this, ledger = job_.ledger, holders = job_.holders, being_shared, share,
                   last = last_number_ - !!draft_](Chore::ShowProgress) {
     for (const Stamp& each : job_.local.stamps()) {
       const bool is_later_draft = each.epoch == ledger.epoch && each.number > last;
-      if (!is_later_draft && may_delete_locally(each, ledger, being_shared))
-        job_.local.recycle(each, ledger.epoch, share);
+      if (is_later_draft || !may_delete_locally(each, ledger, being_shared)) continue;
+      for (const auto& [rank, form] : job_.local.whole_pieces(each)) {
+        const bool will_be_reused =
+            rank < std::ssize(holders) && job_.layout.machine_of(holders[rank]) == job_.machine();
+        if (form == Form::kCopy && !will_be_reused && rank % share.of == share.index)
+          job_.local.piece(each, rank, form).remove();
+      }
+      job_.local.recycle(each, ledger.epoch, share);
     }
   });
 }

@@ -144,12 +144,13 @@ class Placement(Scene, SaverTest):
 
     def test_a_small_rack_without_room_is_told_and_commits_go_on(self):
         run = self.start_command(
-            *self.on_small_disk("18m"),
+            *self.on_small_disk("19m"),
             *(SLUICE, "run", "-n", 4, "--local-nodes", 4, "sh", "-c", IN_RACKS, SAVER),
             env=self.variables(B=2, BYTES=1 << 20, STEPS=3),
         )
         run.process.wait()
         self.assertEqual(self.steps("committed"), [1, 2, 3], run.err)
+        self.assertIn("the other racks lack the room", run.err)
 
     def test_a_notice_leaves_two_copies_on_machines_that_stay(self):
         run = self.saver("--grace", 600, "--restarts", 1, UNTIL="never", EVERY=0, interval=600)
@@ -158,6 +159,17 @@ class Placement(Scene, SaverTest):
         self.wait_for("committed")
         staying = {rank: machines & {1, 3} for rank, machines in self.holders().items()}
         self.assertEqual(staying, dict.fromkeys(range(4), {1, 3}))
+        run.process.wait()
+
+    def test_a_last_commit_moves_no_copies_if_it_has_a_shared_folder(self):
+        run = self.saver(
+            "--grace", 600, "--restarts", 1, UNTIL="never", EVERY=0, interval=600, shared="far"
+        )
+        self.wait_for("running")
+        self.give_notice(0, 2, 3)
+        self.wait_for("committed")
+        self.assertEqual(self.holders(), {rank: {rank, (rank + 2) % 4} for rank in range(4)})
+        self.assertEqual(len(self.stored("*/*.manifest", "far")), 4)
         run.process.wait()
 
 
