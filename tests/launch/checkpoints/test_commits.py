@@ -39,12 +39,14 @@ class Scene:
 
 
 class Messages(Scene, SaverTest):
-    def test_a_commit_waits_for_no_message_of_any_kind_to_be_unreceived(self):
+    def test_a_commit_fails_while_any_kind_of_message_is_unreceived(self):
         for length, count in ("short", 2 * 8 * 8 + 4), ("long", 2 * 6 * 8 + 4):
             run = self.play(f"messages {length}", under=self.on_small_disk("8m"))
             self.assertEqual((run.code, len(run.said)), (0, count), run.err)
             for name, outcome in run.said.items():
-                self.assertIn(UNRECEIVED if name.startswith("early") else "committed", outcome, name)
+                self.assertIn(
+                    UNRECEIVED if name.startswith("early") else "committed", outcome, name
+                )
 
     def test_a_job_whose_commits_are_all_refused_ends_early(self):
         run = self.play("late-collector 600", "--restarts", 2)
@@ -138,7 +140,9 @@ class Placement(Scene, SaverTest):
         return found
 
     def test_a_small_rack_holds_the_copies_of_a_large_one(self):
-        run = self.play("plain", ranks=4, nodes=4, wrapper=("sh", "-c", IN_RACKS), B=2, UNFINISHED=1)
+        run = self.play(
+            "plain", ranks=4, nodes=4, wrapper=("sh", "-c", IN_RACKS), B=2, UNFINISHED=1
+        )
         self.assertEqual(self.holders(), {0: {0, 2}, 1: {1, 2}, 2: {0, 2}, 3: {2, 3}}, run.err)
         self.assertNotIn("one rack", run.err)
 
