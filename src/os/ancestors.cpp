@@ -11,6 +11,7 @@
 #include <fstream>
 #include <tuple>
 
+#include "os/hidden_slurmstepd.h"
 #include "os/process_state.h"
 
 namespace sluice::os {
@@ -31,11 +32,14 @@ constexpr rlim_t kTag = 0x51ce;
 
 rlim_t heirloom_base(pid_t agent) { return (kTag * kIds + agent) * kIds; }
 
-// "slurmstepd: [12.0" for srun's tasks, and "slurmstepd: [12.batch" for a script.
-std::string step_title_of(pid_t slurmstepd) {
+// The title is "slurmstepd: [12.0]" for srun's tasks, and "slurmstepd: [12.batch]" for a script.
+std::optional<std::string> step_of_slurmstepd(pid_t process) {
+  const std::string name = name_of(process);
+  if (name.empty()) return step_of_hidden_slurmstepd(process);
+  if (name != "slurmstepd") return std::nullopt;
   std::string title;
-  std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", slurmstepd)), title, ']');
-  return title;
+  std::getline(std::ifstream(fmt::format("/proc/{}/cmdline", process)), title, ']');
+  return title.substr(title.rfind('.') + 1);
 }
 
 }  // namespace
@@ -46,11 +50,12 @@ std::vector<pid_t> ancestors_of(pid_t process) {
   return ancestors;
 }
 
+bool is_slurmstepd(pid_t process) { return step_of_slurmstepd(process).has_value(); }
+
 bool is_launcher(pid_t process) {
-  const std::string name = name_of(process);
-  if (name != "slurmstepd") return std::ranges::count(kParentsOfRanks, name) > 0;
-  const std::string title = step_title_of(process);
-  return !title.empty() && std::isdigit(static_cast<unsigned char>(title.back())) != 0;
+  const std::optional<std::string> step = step_of_slurmstepd(process);
+  if (!step) return std::ranges::count(kParentsOfRanks, name_of(process)) > 0;
+  return !step->empty() && std::isdigit(static_cast<unsigned char>(step->back())) != 0;
 }
 
 SlurmParent nearest_slurm_parent() {
@@ -60,10 +65,9 @@ SlurmParent nearest_slurm_parent() {
     std::ranges::copy(ancestors_of(std::atoi(task)), std::back_inserter(ancestors));
   }
   for (const pid_t ancestor : ancestors) {
-    const std::string name = name_of(ancestor);
-    if (name == "salloc") return SlurmParent::kSalloc;
-    if (name != "slurmstepd") continue;
-    return step_title_of(ancestor).ends_with(".batch") ? SlurmParent::kBatch : SlurmParent::kStep;
+    if (name_of(ancestor) == "salloc") return SlurmParent::kSalloc;
+    if (const std::optional<std::string> step = step_of_slurmstepd(ancestor))
+      return step == "batch" ? SlurmParent::kBatch : SlurmParent::kStep;
   }
   return SlurmParent::kUnknown;
 }

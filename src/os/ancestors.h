@@ -10,6 +10,7 @@ namespace sluice::os {
 std::vector<pid_t> ancestors_of(pid_t process);  // its parent first
 
 // These go by the names of the programs that start ranks.
+bool is_slurmstepd(pid_t process);  // even if /proc hides it
 bool is_launcher(pid_t process);
 pid_t nearest_known_launcher();  // among this process's ancestors; 0 if there is none
 

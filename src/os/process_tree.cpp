@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -86,6 +87,11 @@ std::vector<pid_t> children_of(pid_t process) {
        !error && thread != end; thread.increment(error)) {
     std::ifstream list(thread->path() / "children");
     children.insert(children.end(), std::istream_iterator<pid_t>(list), {});
+  }
+  // /proc may hide another user's process, and yet show those of its children that are ours.
+  if (error && process > 0 && kill(process, 0) != 0 && errno == EPERM) {
+    std::ranges::copy_if(all_processes(), std::back_inserter(children),
+                         [process](pid_t each) { return state_of(each).parent == process; });
   }
   return children;
 }

@@ -4,8 +4,8 @@
 
 #include <map>
 
+#include "os/ancestors.h"
 #include "os/host_name.h"
-#include "os/process_state.h"
 #include "pmi/placement.h"
 
 namespace sluice::pmi {
@@ -54,7 +54,7 @@ std::string gather_mapping(Client& launcher) {
 // An mpiexec may itself run in a step of Slurm's, whose variables then say nothing of ours. And
 // an srun may run in a task of an mpiexec, so the launcher's name comes first, if we can see it.
 bool is_srun(const Client& launcher) {
-  if (os::name_of(launcher.process()) == "slurmstepd") return true;
+  if (os::is_slurmstepd(launcher.process())) return true;
   return number_in("SLURM_STEP_NUM_NODES") && !number_in("MPI_LOCALRANKID") &&
          !number_in("OMPI_COMM_WORLD_RANK");
 }

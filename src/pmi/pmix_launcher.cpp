@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "os/ancestors.h"
 #include "os/process_environment.h"
-#include "os/process_state.h"
 #include "pmi/meeting.h"
 
 namespace sluice {
@@ -37,7 +37,7 @@ bool has_pmix_launcher() {
 // Slurm's namespaces are "slurm.pmix.JOB.STEP".
 bool has_srun_passed_on_pmix() {
   const std::optional<int> step = pmi::number_in("SLURM_STEP_ID");
-  if (!step || os::name_of(find_pmix_launcher()) != "slurmstepd") return false;
+  if (!step || !os::is_slurmstepd(find_pmix_launcher())) return false;
   const std::string_view name = std::getenv(kPmixNamespaceVariable);
   return !name.starts_with("slurm") || !name.ends_with(fmt::format(".{}", *step));
 }

@@ -9,7 +9,9 @@
 #include <optional>
 #include <vector>
 
+#include "os/ancestors.h"
 #include "os/clock.h"
+#include "os/hidden_slurmstepd.h"
 #include "os/host_name.h"
 #include "os/local_socket.h"
 #include "os/process_environment.h"
@@ -46,11 +48,10 @@ SilenceLimit silence_limit() {
 // Under PMIx we may have taken a wrapper for the launcher, and its children are not the tasks. Open
 // MPI's mpirun may still be starting tasks, and minds their ends itself.
 void StartWatch::expect_all_tasks() {
-  const std::string launcher = os::name_of(launcher_);
   const char* const slurms_ranks = std::getenv("SLURM_GTIDS");  // such as "0,2,4"
-  if (launcher == "slurmstepd" && slurms_ranks) {
+  if (slurms_ranks && os::is_slurmstepd(launcher_)) {
     expected_tasks_ = 1 + std::ranges::count(std::string_view(slurms_ranks), ',');
-  } else if (launcher == "hydra_pmi_proxy") {
+  } else if (os::name_of(launcher_) == "hydra_pmi_proxy") {
     expected_tasks_ = number_in("MPI_LOCALNRANKS").value_or(0);
   }
 }
@@ -124,15 +125,17 @@ void StartWatch::look_for_ended(const std::vector<pid_t>& tasks) {
     ended_since_.erase(name);
   }
   names_ = std::move(names);
+  const auto is_proven = [this](Time since) {
+    return since != kNever && os::now() - since > kEndLimit &&
+           !(os::name_of(launcher_).empty() && os::may_have_a_hidden_task(launcher_));
+  };
   for (const auto& [name, since] : ended_since_) {
-    if (os::now() - since > kEndLimit) blame(name + " ended");
+    if (is_proven(since)) blame(name + " ended");
   }
   // One that ended before our first look has no name. With no task at all, /proc hides them.
   const bool lacks_one = !tasks.empty() && std::ranges::count_if(tasks, is_alive) < expected_tasks_;
   lacking_since_ = lacks_one && ended_since_.empty() ? std::min(lacking_since_, os::now()) : kNever;
-  if (lacking_since_ != kNever && os::now() - lacking_since_ > kEndLimit) {
-    blame(fmt::format("a rank on {} ended", os::host_name()));
-  }
+  if (is_proven(lacking_since_)) blame(fmt::format("a rank on {} ended", os::host_name()));
 }
 
 std::string StartWatch::name_of(pid_t process) const {

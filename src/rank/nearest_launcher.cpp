@@ -5,7 +5,6 @@
 #include "os/ancestors.h"
 #include "os/kept_descriptor.h"
 #include "os/local_socket.h"
-#include "os/process_state.h"
 #include "os/process_tree.h"
 #include "pmi/client.h"
 #include "pmi/meeting.h"
@@ -30,7 +29,7 @@ bool has_foreign_pmi_port() {
 // srun passes on an outer launcher's variables, but no descriptors. If it serves PMI itself, it
 // sets PMI_JOBID to "JOB.STEP".
 bool is_srun_without_pmi(pid_t launcher) {
-  if (launcher == 0 || os::name_of(launcher) != "slurmstepd") return false;
+  if (launcher == 0 || !os::is_slurmstepd(launcher)) return false;
   const char* const job = std::getenv("PMI_JOBID");
   const char* const step = std::getenv("SLURM_STEP_ID");
   return step && !(job && std::string_view(job).ends_with(std::string(".") + step));

@@ -8,7 +8,6 @@
 #include "os/ancestors.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
-#include "os/process_state.h"
 
 namespace sluice::launch {
 
@@ -31,7 +30,7 @@ void HostedControl::take_signals() {
     if (of_subtree_) continue;
     const auto sender = static_cast<pid_t>(signal.ssi_pid);
     // An mpiexec may run in a batch script, whose processes Slurm signals itself.
-    is_by_launcher_ |= os::is_launcher(sender) || os::name_of(sender) == "slurmstepd";
+    is_by_launcher_ |= os::is_launcher(sender) || os::is_slurmstepd(sender);
     own_.signalled_hosts = 1;
     own_.machine = machine_.config().self;
     machine_.request_stop(own_);

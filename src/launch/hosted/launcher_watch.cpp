@@ -38,6 +38,11 @@ LauncherWatch::LauncherWatch(Machine& machine, pid_t launcher, SilenceLimit limi
 }
 
 Time LauncherWatch::look() {
+  const Time next = look_if_due();
+  return srun_ ? std::min(next, srun_->listen()) : next;
+}
+
+Time LauncherWatch::look_if_due() {
   const Time now = os::now();
   if (now < next_look_) return next_look_;
   const bool is_gone = (is_launcher_known_ && !os::is_still_running(launcher_, birth_)) ||

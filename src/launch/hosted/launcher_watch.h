@@ -16,6 +16,8 @@ class LauncherWatch {
   Time look();
 
  private:
+  Time look_if_due();
+
   Machine& machine_;
   const pid_t launcher_;
   const std::uint64_t birth_;

@@ -1,12 +1,18 @@
 #include "launch/hosted/srun_watch.h"
 
+#include <thread>
+
 #include "launch/net/sockets.h"
+#include "os/clock.h"
 #include "pmi/client.h"
 
 namespace sluice::launch {
 namespace {
 
-constexpr Duration kIntervalWhileOpen = std::chrono::seconds(5);
+using namespace std::chrono_literals;
+
+constexpr Duration kIntervalWhileOpen = 5s;
+constexpr Duration kWaitForFirstAnswer = 200ms;
 
 }  // namespace
 
@@ -16,6 +22,16 @@ SrunWatch::SrunWatch() {
   if (!host || !port) return;
   if (const auto address = address_in_numbers(host))
     address_ = with_port(*address, static_cast<std::uint16_t>(*port));
+  if (!address_) return;
+  knock_.emplace(*address_);
+  const Time limit = os::now() + kWaitForFirstAnswer;
+  while (listen() != kNever && os::now() < limit) std::this_thread::sleep_for(1ms);
+}
+
+Time SrunWatch::listen() {
+  if (!knock_) return kNever;
+  knock_->answer();
+  return knock_->next_look();
 }
 
 bool SrunWatch::has_srun_died(SilenceLimit limit, Time now) {

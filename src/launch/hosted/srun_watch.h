@@ -12,10 +12,14 @@ namespace sluice::launch {
 
 class SrunWatch {
  public:
-  SrunWatch();  // outside a step of Slurm's it does nothing
+  // Outside a step of Slurm's it does nothing. Make it while srun is known to be alive, since it
+  // waits a moment for the first answer.
+  SrunWatch();
 
   // Call it once a second. Silence proves nothing, and nor does a port that was never open to us.
   bool has_srun_died(SilenceLimit limit, Time now);
+  // Takes the answer to a knock in between. Returns when to call it again.
+  Time listen();
 
  private:
   void note(Knock::Answer answer, Time now);

@@ -1,10 +1,9 @@
 #include "launch/net/knock.h"
 
-#include <linux/filter.h>
-#include <linux/sock_diag.h>
 #include <netinet/tcp.h>
 
-#include <array>
+#include <tuple>
+#include <utility>
 
 #include "os/clock.h"
 #include "protocol/job/survey.h"
@@ -12,46 +11,65 @@
 namespace sluice::launch {
 namespace {
 
-// The kernel then drops the answer of an open port, and counts that.
-bool take_only_resets(int socket) {
-  constexpr std::uint32_t kOffsetOfFlags = 13;
-  std::array<sock_filter, 4> code{{BPF_STMT(BPF_LD | BPF_B | BPF_ABS, kOffsetOfFlags),
-                                   BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, TH_RST, 0, 1),
-                                   BPF_STMT(BPF_RET | BPF_K, ~0U), BPF_STMT(BPF_RET | BPF_K, 0)}};
-  const sock_fprog program{code.size(), code.data()};
-  return setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0;
+Knock::Answer answer_to(int socket) {
+  os::SocketAddress peer{};
+  socklen_t length = sizeof peer;
+  if (getpeername(socket, &peer.any, &length) == 0) return Knock::Answer::kOpen;
+  int error = 0;
+  length = sizeof error;
+  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &length);
+  // If we are late, the port's owner may have taken the call and dropped it.
+  if (error == ECONNRESET || error == EPIPE) return Knock::Answer::kOpen;
+  return error == ECONNREFUSED ? Knock::Answer::kRefused : Knock::Answer::kNone;
 }
 
-bool has_dropped_a_segment(int socket) {
-  std::array<std::uint32_t, SK_MEMINFO_VARS> counts{};
-  socklen_t length = sizeof counts;
-  getsockopt(socket, SOL_SOCKET, SO_MEMINFO, counts.data(), &length);
-  return counts[SK_MEMINFO_DROPS] > 0;
+// Unlike a close, this works even if a forked child has the socket too.
+void reset(int socket) {
+  const sockaddr nowhere{.sa_family = AF_UNSPEC};
+  std::ignore = connect(socket, &nowhere, sizeof nowhere);
 }
 
 }  // namespace
 
 Knock::Knock(const Ways& ways) {
   for (const OwnCards::Way& way : ways) {
-    const int fd = sockets_
-                       .emplace_back(socket(way.to.any.sa_family,
-                                            SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0))
-                       .get();
-    if (take_only_resets(fd) && set_out_on(fd, way) &&
-        connect(fd, &way.to.any, way.to.length()) != 0 && errno == ECONNREFUSED)
+    os::FileDescriptor call(
+        socket(way.to.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    // On a caller's socket, this holds the handshake's last segment back for 200 ms.
+    const int on = 1;
+    setsockopt(call.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &on, sizeof on);
+    if (!set_out_on(call.get(), way)) continue;
+    if (connect(call.get(), &way.to.any, way.to.length()) == 0 || errno == EINPROGRESS) {
+      calls_.push_back(std::move(call));
+    } else if (errno == ECONNREFUSED) {
       answer_ = Answer::kRefused;
+    }
   }
+  answer();
 }
 
+Knock::~Knock() { hang_up(); }
+
 Knock::Answer Knock::answer() {
-  for (const os::FileDescriptor& socket : sockets_) {
-    int error = 0;
-    socklen_t length = sizeof error;
-    getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &length);
-    if (error == ECONNREFUSED) answer_ = Answer::kRefused;
-    if (has_dropped_a_segment(socket.get())) return answer_ = Answer::kOpen;
+  for (os::FileDescriptor& call : calls_) {
+    const Answer its = answer_to(call.get());
+    if (its == Answer::kOpen) {
+      hang_up();
+      return answer_ = its;
+    }
+    if (its == Answer::kRefused) {
+      answer_ = its;
+      call = {};
+    }
   }
+  std::erase_if(calls_, [](const os::FileDescriptor& call) { return !call; });
   return answer_;
+}
+
+Time Knock::next_look() const { return calls_.empty() ? kNever : Knocks::next_look(); }
+
+void Knock::hang_up() {
+  for (const os::FileDescriptor& call : std::exchange(calls_, {})) reset(call.get());
 }
 
 Knocks::Knocks(std::int64_t round, const Targets& targets)

@@ -12,7 +12,8 @@
 
 namespace sluice::launch {
 
-// The kernel repeats it for as long as the object lives. An answer causes no event, so ask for it.
+// The kernel repeats it for as long as the object lives. An answer causes no event, so ask for it
+// at next_look(). Whoever is 200 ms late gets the right answer too, but the port has an empty call.
 class Knock {
  public:
   enum class Answer : std::uint8_t { kNone, kOpen, kRefused };
@@ -20,10 +21,16 @@ class Knock {
   explicit Knock(const os::SocketAddress& address) : Knock(Ways{{.to = address}}) {}
   // It is open if it is so by any of them.
   explicit Knock(const Ways& ways);
+  Knock(Knock&&) = default;
+  ~Knock();
+
   Answer answer();
+  Time next_look() const;
 
  private:
-  std::vector<os::FileDescriptor> sockets_;
+  void hang_up();
+
+  std::vector<os::FileDescriptor> calls_;  // that have had no answer
   Answer answer_ = Answer::kNone;
 };
 

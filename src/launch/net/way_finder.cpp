@@ -12,12 +12,17 @@ constexpr Duration kSilence = kPulseInterval + kTimeToAnswer;
 
 Time WayFinder::deadline(Time heard_at) const {
   if (ways_.size() < 2) return kNever;
-  if (!knocks_.empty()) return knocked_at_ + kTimeToAnswer;
+  if (!knocks_.empty()) {
+    Time earliest = knocked_at_ + kTimeToAnswer;
+    for (const Knock& knock : knocks_) earliest = std::min(earliest, knock.next_look());
+    return earliest;
+  }
   return std::max(heard_at + kSilence, knocked_at_ + kPulseInterval);
 }
 
 bool WayFinder::advance(Time heard_at, Time now) {
-  if (now < deadline(heard_at)) return false;
+  for (Knock& knock : knocks_) knock.answer();
+  if (now < (knocks_.empty() ? deadline(heard_at) : knocked_at_ + kTimeToAnswer)) return false;
   if (knocks_.empty()) {
     knocked_at_ = now;
     for (const OwnCards::Way& each : ways_) knocks_.emplace_back(Ways{each});
