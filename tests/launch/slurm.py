@@ -85,7 +85,7 @@ class SlurmTest(LaunchTest):
 
     @staticmethod
     def cancel_jobs():
-        network.run("scancel", "--user=root")
+        network.run("scancel", "--partition=all")
         wait_until(lambda: not network.run("squeue", "-h"), "Slurm's own processes to end")
 
     @staticmethod

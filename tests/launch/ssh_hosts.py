@@ -8,6 +8,7 @@ import subprocess
 import unittest
 
 import network
+import ordinary_user
 import processes
 from harness import LaunchTest, wait_until
 from job_test import SOURCE
@@ -91,7 +92,9 @@ class SshTest(HostsTest):
         for key in "host_key", "key":
             network.run("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", home / key)
         (home / "known_hosts").write_text("* " + (home / "host_key.pub").read_text())
-        (home / "passwd").write_text(f"root:x:0:0::{home}:/bin/sh\nsshd:x:999:999::/:/bin/false\n")
+        (home / "passwd").write_text(
+            f"root:x:0:0::{home}:/bin/sh\nsshd:x:999:999::/:/bin/false\n"
+            f"{ordinary_user.NAME}:x:{ordinary_user.ID}:{ordinary_user.ID}::{home}:/bin/sh\n")
         (home / "server").write_text(SERVER.format(home=home, tag=self.tag))
         (home / "client").write_text(CLIENT.format(home=home))
         (home / "ssh").write_text(f'#!/bin/sh\nexec {shutil.which("ssh")} -F {home}/client "$@"\n')

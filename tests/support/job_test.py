@@ -36,6 +36,7 @@ def remove_folder(folder):
 def scratch_folder(add_cleanup):
     """A fresh folder. Give it a test's addCleanup, or a class's addClassCleanup."""
     folder = Path(tempfile.mkdtemp(prefix="sluice-test-")).resolve()
+    folder.chmod(0o755)  # for a job that another user runs
     # Keeps a test's files to be looked at; there is no gain to measure. It is off since they would
     # fill the disk. Turn it on to debug one test. It has no journal entry.
     if os.environ.get("TEST_KEEP_FILES"):
