@@ -5,10 +5,12 @@ exists, and can reach the build wherever it lies. No other process sees any of t
 """
 
 import atexit
+import contextlib
 import ctypes
 import functools
 import os
 import re
+import shutil
 import stat
 import subprocess
 import sys
@@ -20,7 +22,7 @@ from job_test import BUILD, SLUICE, SOURCE, scratch_folder
 NAME = "sluice-tester"
 # Each test has its own, since the kernel limits what one user's processes may have together.
 ID = 30000 + os.getpid() % 30000
-BECOME = ["setpriv", f"--reuid={ID}", f"--regid={ID}", "--clear-groups", "--pdeathsig=keep"]
+BECOME = [shutil.which("setpriv") or "setpriv", f"--reuid={ID}", f"--regid={ID}", "--clear-groups"]
 CLONE_NEWNS, MS_BIND, MS_REC, MS_PRIVATE = 0x20000, 0x1000, 0x4000, 0x40000
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -92,11 +94,11 @@ def hide_processes():
 
 
 def run_by_user(command):
-    """Root still takes it to its host. One that makes or enters other namespaces stays root's."""
+    """Root still takes it to its host. None if it makes or enters other namespaces."""
     words = [str(word) for word in command]
     own = 2 if words[0] == "nsenter" else 0
-    if any(re.search(r"\b(unshare|nsenter|setpriv) ", word + " ") for word in words[own:]):
-        return words
+    if any(re.search(r"\b(unshare|nsenter|setpriv|netns) ", word + " ") for word in words[own:]):
+        return None
     return [*words[:own], *BECOME, *words[own:]]
 
 
@@ -105,11 +107,13 @@ def variables():
 
 
 def give(folder):
-    """With all that the test has put into it."""
+    """With all that the test has put into it, and the terminals and pipes that it has made."""
+    for link in Path("/proc/self/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            if int(link.name) > 2 and re.match(r"/dev/pts/\d|pipe:", os.readlink(link)):
+                os.chown(link, ID, ID)
     for parent, _, names in os.walk(folder):
         for path in parent, *(os.path.join(parent, name) for name in names):
-            try:
+            with contextlib.suppress(FileNotFoundError):  # a running job's
                 if os.lstat(path).st_uid == 0:
                     os.lchown(path, ID, ID)
-            except FileNotFoundError:  # a running job's
-                continue

@@ -118,9 +118,9 @@ class Slurm(hosted.Running, slurm.SlurmTest):
         program.write_text(f"#!/bin/sh\nexec {subject()} until stop\n")
         program.chmod(0o755)
         env = {"HOME": str(self.directory), "PATH": f"{SLUICE.parent}:{os.environ['PATH']}"}
-        run = self.start_command("sbatch", "--quiet", "--wait", "-o", "output", "script", env=env)
         output = self.directory / "output"
         output.touch()
+        run = self.start_command("sbatch", "--quiet", "--wait", "-o", "output", "script", env=env)
         wait_until(lambda: output.read_text().count("ready ") == 24 or run.process.poll(), "ranks")
         self.assertEqual(output.read_text().count("ready "), 24, output.read_text())
         status = self.start_command("sh", "-c", output.read_text().splitlines()[0], env=env)
