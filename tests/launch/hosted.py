@@ -66,7 +66,8 @@ class Running(Hosted):
         run = self.job("abab", "checkpoint")
         ranks = [pid for pid, _ in run.wait_ready(4).values()]
         processes.send_signal([*self.agents().values(), *ranks], signal.SIGTERM)
-        self.assert_succeeds(run)
+        self.assertEqual(run.code, 143, run.err)
+        self.assertNotIn(FATAL, run.err)
         self.assertEqual(len(run.lines("checkpoint ")), 4)
 
     def test_a_checkpoint_at_the_time_limit_gives_124(self):

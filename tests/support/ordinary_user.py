@@ -10,7 +10,6 @@ import ctypes
 import functools
 import os
 import re
-import shutil
 import stat
 import subprocess
 import sys
@@ -22,7 +21,7 @@ from job_test import BUILD, SLUICE, SOURCE, scratch_folder
 NAME = "sluice-tester"
 # Each test has its own, since the kernel limits what one user's processes may have together.
 ID = 30000 + os.getpid() % 30000
-BECOME = [shutil.which("setpriv") or "setpriv", f"--reuid={ID}", f"--regid={ID}", "--clear-groups"]
+BECOME = {"user": ID, "group": ID, "extra_groups": []}
 CLONE_NEWNS, MS_BIND, MS_REC, MS_PRIVATE = 0x20000, 0x1000, 0x4000, 0x40000
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -70,8 +69,9 @@ def _prepare():
     os.chdir(os.getcwd())
     _add_line("/etc/passwd", f"{NAME}:x:{ID}:{ID}::{home}:/bin/sh")
     _add_line("/etc/group", f"{NAME}:x:{ID}:")
-    subprocess.run([*BECOME, "sh", "-c", '"$0" --version && cat "$1"', SLUICE, __file__],
-                   check=True, stdout=subprocess.DEVNULL)
+    for probe in [SLUICE, "--version"], [sys.executable, "-c", "open(input())"]:
+        subprocess.run(probe, input=__file__, text=True, check=True, stdout=subprocess.DEVNULL,
+                       **BECOME)
 
 
 @functools.cache
@@ -93,20 +93,23 @@ def hide_processes():
     _mount("proc", "/proc", "proc", options="hidepid=2")
 
 
-def run_by_user(command):
-    """Root still takes it to its host. None if it makes or enters other namespaces."""
-    words = [str(word) for word in command]
-    own = 2 if words[0] == "nsenter" else 0
-    if any(re.search(r"\b(unshare|nsenter|setpriv|netns) ", word + " ") for word in words[own:]):
-        return None
-    return [*words[:own], *BECOME, *words[own:]]
+def start(command, cwd, **options):
+    """As subprocess.Popen. A command that makes namespaces stays root's."""
+    own = 2 if command[0] == "nsenter" else 0  # root takes it to its host
+    if not re.search(r"\b(unshare|nsenter|setpriv|netns) ", " ".join(command[own:])):
+        _give(cwd)
+        if own:
+            command = [*command[:own], f"--setuid={ID}", f"--setgid={ID}", *command[own:]]
+        else:
+            options |= BECOME
+    return subprocess.Popen(command, cwd=cwd, **options)
 
 
 def variables():
     return {"HOME": tempfile.gettempdir(), "USER": NAME, "LOGNAME": NAME}
 
 
-def give(folder):
+def _give(folder):
     """With all that the test has put into it, and the terminals and pipes that it has made."""
     for link in Path("/proc/self/fd").iterdir():
         with contextlib.suppress(FileNotFoundError):
