@@ -54,6 +54,14 @@ std::string choose_local_job(const std::string& wanted, const std::string& comma
 void Inquiry::call(os::FileDescriptor socket, const Key& key) {
   const auto on_answer = [this](const Message& answer) {
     if (answer.contains(kExitCodeKey)) exit_code_ = answer.at(kExitCodeKey).get<int>();
+    if (answer.contains(kWaitKey)) {
+      is_told_to_wait_ = true;
+      fmt::print("sluice: {} waits: {}\n",
+                 drained_host_.empty() ? "the stop" : "the drain of " + drained_host_,
+                 answer.at(kWaitKey).get<std::string>());
+      std::fflush(stdout);
+      return;
+    }
     if (!answer_) answer_ = answer;
   };
   const auto on_closed = [this](const SecureConnection::Closure& closure) {
@@ -75,8 +83,8 @@ bool Inquiry::wait(Duration for_greeting) {
         began + (is_greeted
                      ? kAnswerLimit + (detail_ == StatusDetail::kStacks ? kTimeForStacks : 0s)
                      : for_greeting);
-    if (os::now() >= deadline) return false;
-    loop_.run_once(deadline);
+    if (!is_told_to_wait_ && os::now() >= deadline) return false;
+    loop_.run_once(is_told_to_wait_ ? kNever : deadline);
   }
   return true;
 }

@@ -42,6 +42,7 @@ class Inquiry {
   std::list<launch::SecureConnection> connections_;
   std::size_t closed_ = 0;
   std::optional<launch::Message> answer_;
+  bool is_told_to_wait_ = false;
   std::optional<int> exit_code_;
   launch::SecureConnection::Closure closure_;
 };

@@ -32,9 +32,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RanksAccount, attempt, failure, outcome, own_
                                    pooled_stops, were_interrupted, signals_obeyed, unheeded_signals,
                                    ignored_signals, heeded_signals)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Wish, number, drained_host)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WishAnswer, number, refusal)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WishAnswer, number, refusal, why_it_waits)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Copies::Name, epoch, number, lineage)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Copies, epoch, name, ranks, pieces)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Account, ranks, leave, is_predecessor_gone, awaits_exit_code,
-                                   wish, signalled_at_ns, written_at_ns)
+                                   copies, wish, signalled_at_ns, written_at_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, attempt, machine, keeper, host)
 
 namespace launch {

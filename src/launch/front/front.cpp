@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "launch/join/join_host.h"
+#include "launch/net/sockets.h"
 #include "os/exit_status.h"
 
 namespace sluice::launch {
@@ -125,8 +126,7 @@ void Front::turn(Time deadline) {
   loop_.run_once(std::min({deadline, streams_due_at_, os::now() + kHeartbeatInterval}));
   for (KeeperId keeper = 0; !options_.has_local_nodes() && keeper < options_.keepers(); ++keeper)
     sessions_.answer_for(keeper, controller_.end_of_open_lease(keeper));
-  if (const auto refusal = wish_ ? controller_.on_wish(*wish_, os::now()) : std::nullopt)
-    watchers_.answer({std::exchange(wish_, std::nullopt)->number, *refusal});
+  if (wish_) answer_wish();
   streams_due_at_ = streams_ ? streams_->advance() : kNever;
   if (!streams_) return;
   if (options_.restarts > 0 && !streams_->can_start_input_again() &&
@@ -142,6 +142,22 @@ void Front::turn(Time deadline) {
       std::exchange(spares_told_of_, left) != left)
     tell_machines(Word::kSpares, left);
   if (controller_.attempts() == 0 && start_notice_.take_turn(os::now())) tell_of_slow_start();
+}
+
+void Front::answer_wish() {
+  const Wish wish = wish_.value();
+  const std::optional<std::string> refusal = controller_.on_wish(wish, os::now());
+  const WishAnswer answer{wish.number, refusal.value_or(""), controller_.why_wish_waits(wish)};
+  if (refusal) wish_.reset();
+  if (refusal || !answer.why_it_waits.empty()) watchers_.answer(answer);
+}
+
+std::optional<std::string> Front::obstacle_to_drain(const std::vector<KeeperId>& named) {
+  const auto is_here = [this](KeeperId id) { return whereabouts_[id].network == own_network(); };
+  if (std::ranges::none_of(named, is_here)) return std::nullopt;
+  return "sluice run itself is on that host, and cannot move; use sluice stop, and run the job "
+         "again "
+         "from another";
 }
 
 void Front::tell_of_slow_start() {

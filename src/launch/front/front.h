@@ -29,6 +29,7 @@ class Front : private Controller::Port {
   std::unique_ptr<Starter> start_keepers();
   void watch_signals();
   void turn(Time deadline);
+  void answer_wish();
   void tell_of_slow_start();
   void on_successor(KeeperId keeper, std::int32_t generation);
   void on_word(KeeperId keeper, Word word, const Message& body);
@@ -44,6 +45,7 @@ class Front : private Controller::Port {
   std::optional<std::string> obstacle_to_restart() override {
     return streams_->obstacle_to_restart();
   }
+  std::optional<std::string> obstacle_to_drain(const std::vector<KeeperId>& named) override;
   void begin_attempt() override;
   void begin_round(const Survey& survey) override;
   void raise_alarm(const JobFailure& failure) override;

@@ -6,6 +6,7 @@
 
 #include "launch/ending.h"
 #include "launch/machine/attempt.h"
+#include "launch/machine/own_copies.h"
 #include "launch/peers/peer_network.h"
 #include "launch/peers/repeated_input.h"
 #include "launch/process/private_offsets.h"
@@ -45,6 +46,9 @@ class Peer : private Regrouping::Port {
   void leave() override { begin_to_leave(Leave::kDrained); }
   void on_answer(const WishAnswer& answer) override { watchers_.answer(answer); }
   bool is_called(const std::string& card, const std::string& host) const override;
+  bool could_be_machine_zero(const std::string& card) const override {
+    return Card::read(card).input_digest == Card::read(regrouping_.plan().first_card).input_digest;
+  }
   std::string random_name() override { return random_text(); }
   void knock(std::int64_t round, const std::map<KeeperId, std::string>& cards) override {
     network_.knock(round, cards);
@@ -58,12 +62,14 @@ class Peer : private Regrouping::Port {
   PrivateOffsets offsets_;
   os::EventLoop loop_;
   RepeatedInput input_{loop_};
+  OwnCopies copies_{options_, options_.join->self};
   Regrouping regrouping_;
   PeerNetwork network_;
   KeepersDoor watchers_;
   QuestionsToAgent questions_{loop_};
   std::optional<SignalWatch> signals_;
   Time next_look_for_predecessor_{};
+  Time next_look_for_obstacle_{};
   bool is_job_lost_ = false;
   bool has_lost_forwarder_ = false;
   bool has_had_a_signal_ = false;

@@ -18,13 +18,13 @@ namespace sluice {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, attempt, is_counted, restarts_used, overruling, roster,
                                    losses, owed_signals, seed, tickets, cards, first_card)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, keeper, reaches, card, process, ticket, origin,
-                                   quiet_ns, age_ns, longest_grace_ns, account, is_stop_certain,
-                                   spares_left, stop, sends_away, answer, round, targets,
-                                   knocked_round, missed, stamp_ns, your_stamp_ns, your_ticket,
-                                   backed_ago_ns, lent_ago_ns, lent_to_any_ago_ns, attempt, seed,
-                                   phase, has_accepted, have_all_accepted, sees_it_run, has_enough,
-                                   may_run_elsewhere, may_have_run_elsewhere, news, outcome,
-                                   is_overruled, final_code)
+                                   quiet_ns, age_ns, longest_grace_ns, account, obstacle,
+                                   is_stop_certain, has_stop_reached_all, spares_left, stop,
+                                   sends_away, answer, round, targets, knocked_round, missed,
+                                   stamp_ns, your_stamp_ns, your_ticket, backed_ago_ns, lent_ago_ns,
+                                   lent_to_any_ago_ns, attempt, seed, phase, has_accepted,
+                                   have_all_accepted, sees_it_run, has_enough, may_run_elsewhere,
+                                   may_have_run_elsewhere, news, outcome, is_overruled, final_code)
 
 namespace launch {
 
@@ -220,6 +220,7 @@ void PeerNetwork::find_ways() {
 
 Time PeerNetwork::deadline() const {
   Time earliest = knocks_ ? Knocks::next_look() : kNever;
+  if (knock_at_door_) earliest = std::min(earliest, knock_at_door_->second.next_look());
   for (const auto& [door, ways] : ways_)
     earliest = std::min(earliest, ways.finder.deadline(ways.heard_at));
   return earliest;
@@ -345,6 +346,7 @@ void PeerNetwork::knock_at_next_door() try {
 }
 
 void PeerNetwork::advance() {
+  if (knock_at_door_) knock_at_door_->second.answer();  // which hangs up
   if (os::now() >= next_knock_) {
     next_knock_ = os::now() + kPulseInterval;
     knock_at_next_door();
@@ -359,19 +361,19 @@ void PeerNetwork::advance() {
   const Standing& own = regrouping_.standing();
   Account account = own.account;
   account.written_at_ns = 0;
-  const std::string gist = Message{own.seed,
-                                   own.card,
-                                   own.phase,
-                                   own.have_all_accepted,
-                                   own.news,
-                                   own.final_code,
-                                   account,
-                                   own.stop,
-                                   own.is_stop_certain,
-                                   own.round,
-                                   own.knocked_round,
-                                   regrouping_.orders_given()}
-                               .dump();
+  const Message gist{own.seed,
+                     own.card,
+                     own.phase,
+                     own.have_all_accepted,
+                     own.news,
+                     own.final_code,
+                     account,
+                     own.stop,
+                     own.is_stop_certain,
+                     own.has_stop_reached_all,
+                     own.round,
+                     own.knocked_round,
+                     regrouping_.orders_given()};
   const bool has_changed = std::exchange(last_told_, gist) != gist;
   if (has_changed || os::now() >= next_pulse_) {
     next_pulse_ = os::now() + kPulseInterval / 2;

@@ -89,7 +89,7 @@ class PeerNetwork : private Calls::Port {
   bool was_answered_ = false;
   std::string trouble_;
   Time next_pulse_{};
-  std::string last_told_;
+  Message last_told_;
   // A keeper that is started afresh knows only keeper 0. Without that one, the lowest beckons it.
   std::optional<SecureConnection> beckoning_;
   KeeperId beckoned_ = 0;

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "launch/process/descendants.h"
 #include "os/close_range.h"
 #include "os/process_state.h"
 #include "os/resource_limits.h"
@@ -20,16 +21,25 @@ pid_t start_witness() {
   sigfillset(&all);
   sigprocmask(SIG_BLOCK, &all, nullptr);
   prctl(PR_SET_NAME, "sluice-witness");
-  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  prctl(PR_SET_PDEATHSIG, SIGCHLD);
   os::close_from(0);
-  while (getppid() == parent) pause();
-  _exit(0);
+  sigset_t parents_end;
+  sigemptyset(&parents_end);
+  sigaddset(&parents_end, SIGCHLD);
+  while (getppid() == parent) sigwaitinfo(&parents_end, nullptr);
+  _exit(0);  // a launcher that adopts us must not take that for a failure
 }
 
 }  // namespace
 
 GroupWitness::GroupWitness() : process_(start_witness()) {}
 
-bool GroupWitness::has_had_sigterm() const { return os::state_of(process_).has_pending(SIGTERM); }
+bool GroupWitness::has_had_sigterm() const {
+  if (!testimony_) {
+    testimony_ = os::state_of(process_).has_pending(SIGTERM);
+    dismiss_child(process_);
+  }
+  return *testimony_;
+}
 
 }  // namespace sluice::launch

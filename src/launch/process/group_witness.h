@@ -4,6 +4,8 @@
 
 #include <sys/types.h>
 
+#include <optional>
+
 namespace sluice::launch {
 
 // Make it while this process is still in a rank's group. The witness ends with this process.
@@ -11,10 +13,12 @@ class GroupWitness {
  public:
   GroupWitness();
 
+  // The first call dismisses the witness.
   bool has_had_sigterm() const;
 
  private:
   const pid_t process_;
+  mutable std::optional<bool> testimony_;
 };
 
 }  // namespace sluice::launch

@@ -17,6 +17,7 @@ inline constexpr const char* kStatusKey = "status";  // its value is a StatusDet
 // Holds the answer as JSON text, whose fields keep their order.
 inline constexpr const char* kStatusTextKey = "json";
 inline constexpr const char* kDrainedHostKey = "drain";
+inline constexpr const char* kWaitKey = "waits";  // why; the answer to the wish comes later
 inline constexpr const char* kExitCodeKey = "exit code";
 // In place of an exit code, which under another launcher only that one learns.
 inline constexpr int kEndedAtFinalize = -1;

@@ -46,7 +46,7 @@ inline void answer_wish(Door& door, Door::Caller caller, const std::string& refu
 class KeepersDoor : public Watchers {
  public:
   struct Handlers {
-    std::function<void(const Wish&)> on_wish;  // the next comes only after answer()
+    std::function<void(const Wish&)> on_wish;  // it replaces the one before
     std::function<void()> on_watcher = [] {};
     std::function<void(Door&, Door::Caller, const Message&)> on_question =
         [](Door& door, Door::Caller caller, const Message&) {
@@ -72,12 +72,23 @@ class KeepersDoor : public Watchers {
       handlers_.on_watcher();
       return add(door, caller);
     }
-    wishes_.push_back({&door, caller, {++last_number_, request.at(kDrainedHostKey)}});
-    if (wishes_.size() == 1) handlers_.on_wish(Wish(wishes_.front().wish));
+    const Wisher wisher{&door, caller, {++last_number_, request.at(kDrainedHostKey)}};
+    // A stop does not wait for a drain, which is asked for again afterwards.
+    const bool goes_first =
+        wishes_.empty() || (wisher.wish.is_a_stop() && !wishes_.front().wish.is_a_stop());
+    if (goes_first) why_wishes_wait_.clear();
+    goes_first ? wishes_.push_front(wisher) : wishes_.push_back(wisher);
+    tell_of_wait();
+    if (goes_first) handlers_.on_wish(Wish(wishes_.front().wish));
   }
 
   void answer(const WishAnswer& answer) {
     if (wishes_.empty() || wishes_.front().wish.number != answer.number) return;
+    if (!answer.why_it_waits.empty()) {
+      why_wishes_wait_ = answer.why_it_waits;
+      return tell_of_wait();
+    }
+    why_wishes_wait_.clear();
     answer_wish(*wishes_.front().door, wishes_.front().caller, answer.refusal);
     wishes_.pop_front();
     if (!wishes_.empty()) handlers_.on_wish(Wish(wishes_.front().wish));
@@ -88,11 +99,24 @@ class KeepersDoor : public Watchers {
     Door* door;
     Door::Caller caller;
     Wish wish;
+    bool knows_of_wait = false;
   };
+
+  void tell_of_wait() {
+    for (Wisher& each : wishes_) {
+      const bool is_first = &each == &wishes_.front();
+      if (why_wishes_wait_.empty() || std::exchange(each.knows_of_wait, true) ||
+          !each.door->is_inside(each.caller))
+        continue;
+      each.door->connection(each.caller)
+          .send({{kWaitKey, is_first ? why_wishes_wait_ : "an earlier command is waiting"}});
+    }
+  }
 
   const Handlers handlers_;
   std::optional<Door> door_;
   std::deque<Wisher> wishes_;
+  std::string why_wishes_wait_;
   std::int64_t last_number_ = (os::now() - Time{}).count();  // so a successor has other numbers
 };
 

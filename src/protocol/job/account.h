@@ -10,6 +10,7 @@
 #include <string>
 
 #include "protocol/common/stop_requests.h"
+#include "protocol/job/copies.h"
 #include "protocol/job/outcome.h"
 
 namespace sluice {
@@ -48,8 +49,11 @@ struct Wish {
   std::string drained_host;  // empty for a stop
 };
 struct WishAnswer {
+  bool operator==(const WishAnswer&) const = default;
+
   std::int64_t number = 0;
-  std::string refusal;  // empty if it is granted
+  std::string refusal;       // empty if it is granted
+  std::string why_it_waits;  // unless this is empty, the true answer comes later
 };
 
 struct Account {
@@ -59,6 +63,7 @@ struct Account {
   // seat, nor of that one's ranks.
   bool is_predecessor_gone = false;
   bool awaits_exit_code = false;  // the final one, to remove its checkpoints if that is 0
+  Copies copies;
   Wish wish;
   // On the keeper's clock: when it last had SIGUSR1 and SIGUSR2 itself, and when it wrote this.
   std::map<int, std::int64_t> signalled_at_ns;

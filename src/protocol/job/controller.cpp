@@ -98,11 +98,12 @@ void Controller::on_account(KeeperId keeper, const Account& account, Time heard_
 
 void Controller::answer_wish_of(KeeperId keeper, Time now) {
   const Wish wish = keepers_[keeper].account.wish;
-  if (wish.number == 0 || wish.number == keepers_[keeper].answered_wish) return;
+  WishAnswer& given = keepers_[keeper].answer;
+  if (wish.number == 0 || (wish.number == given.number && given.why_it_waits.empty())) return;
   const std::optional<std::string> refusal = on_wish(wish, now);
-  if (!refusal) return;
-  keepers_[keeper].answered_wish = wish.number;
-  port_.answer(keeper, {wish.number, *refusal});
+  const WishAnswer answer{wish.number, refusal.value_or(""), why_wish_waits(wish)};
+  if ((refusal || !answer.why_it_waits.empty()) && std::exchange(given, answer) != answer)
+    port_.answer(keeper, answer);
 }
 
 void Controller::on_failure(KeeperId keeper, const JobFailure& failure) {
@@ -285,7 +286,8 @@ void Controller::advance(Time now) {
   // What the keepers have said meanwhile may not have been read yet.
   if (pause > 2 * kPulseInterval && config_.post != Post::kOwnMachine) {
     overlook(pause, now);
-    for (Time* due : {&calls_due_by_, &spares_due_by_, &returns_due_by_, &signals_known_at_}) {
+    for (Time* due : {&calls_due_by_, &spares_due_by_, &returns_due_by_, &holders_due_by_,
+                      &signals_known_at_}) {
       if (*due != kNever && *due > now - pause) *due += pause;
     }
     survey_ = {};

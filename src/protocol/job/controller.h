@@ -70,6 +70,10 @@ class Controller {
     virtual bool may_seat(const std::vector<KeeperId>& /*roster*/) { return true; }
     // Asked last: why another attempt could give a wrong result.
     virtual std::optional<std::string> obstacle_to_restart() { return std::nullopt; }
+    // Beside that, why the job could not do without these keepers.
+    virtual std::optional<std::string> obstacle_to_drain(const std::vector<KeeperId>& /*named*/) {
+      return std::nullopt;
+    }
     virtual std::string host_of(KeeperId keeper) const = 0;  // empty if it is not known yet
     virtual bool is_called(KeeperId keeper, const std::string& host) const {
       return host_of(keeper) == host;
@@ -117,6 +121,7 @@ class Controller {
   void on_user_signal(int signal, Time now);
   // Returns the refusal, which is empty if the wish is granted. Nothing means: ask again soon.
   std::optional<std::string> on_wish(const Wish& wish, Time now);
+  std::string why_wish_waits(const Wish& wish) const;  // empty unless that may take long
   bool forbid_restarts() { return std::exchange(may_restart_, false); }  // false if none was left
   void fail_for_good(const JobFailure& failure);
 
@@ -173,8 +178,12 @@ class Controller {
     std::optional<NodeId> machine;
     std::optional<std::string> why_gone;
     Leave leave = Leave::kNone;
-    Account account;  // as last heard
-    std::int64_t answered_wish = 0;
+    Account account;    // as last heard
+    WishAnswer answer;  // the latest
+  };
+  struct Drain {
+    Time asked_at;
+    std::string why_it_waits;
   };
 
   // controller.cpp: what is heard.
@@ -201,15 +210,23 @@ class Controller {
   void end_attempt(Time now);
   void note_loss(NodeId machine);
 
+  // controller_drains.cpp: hosts that the user wants to leave.
+  std::int32_t spares_left_without(const std::vector<KeeperId>& leavers, std::optional<Time> since,
+                                   Time now) const;
+  std::string reason_to_refuse_drain(const std::vector<KeeperId>& named, Time now);
+  std::optional<std::string> reason_for_drain_to_wait(const std::vector<KeeperId>& named,
+                                                      Time asked_at, Time now) const;
+  std::optional<std::string> drain(const std::string& host, Time now);
+  void await_more_drains(Time now);
+
   // controller_seating.cpp: the next attempt.
   Prospect prospect_of(KeeperId id, Time now) const;
   std::int32_t available_spares(Time now) const;
-  std::int32_t spares_left_without(const std::vector<KeeperId>& leavers, std::optional<Time> since,
-                                   Time now) const;
-  std::optional<std::string> drain(const std::string& host, Time asked_at, Time now);
   void watch_spares(Time now);
   void regroup(Time now);
   void lack_a_spare_for(NodeId machine, std::size_t gaps, Time now);
+  CopyMap copy_map() const;
+  bool awaits_a_holder(const CopyMap& copies, const std::vector<bool>& is_fit, Time now);
   void fill_seats(const std::vector<bool>& is_available, Time now);
   void begin_attempt(const std::vector<KeeperId>& next, Time now);
   void enter_attempt(Time now);
@@ -228,7 +245,7 @@ class Controller {
   Time absent_from_ = kNever;
   Time absent_until_{};
   Time signals_known_at_{};  // until then, a SIGTERM may still be on its way to other machines
-  std::map<std::string, Time> drains_asked_at_;  // by host, until the answer
+  std::map<std::string, Drain> drains_;  // by host, until the answer
   StopRequests own_stop_requests_;
   Time time_limit_at_ = kNever;
   bool has_reached_time_limit_ = false;
@@ -256,6 +273,7 @@ class Controller {
   Time jobs_own_failure_at_ = kNever;
   bool is_restart_free_ = false;
   Time returns_due_by_ = kNever;
+  Time holders_due_by_ = kNever;
   std::optional<NodeId> suspect_;
   Survey survey_;
 };

@@ -34,8 +34,8 @@ void Controller::on_interrupt(int signal, const std::string& cause, Time now) {
 
 std::optional<std::string> Controller::on_wish(const Wish& wish, Time now) {
   if (const std::string& host = wish.drained_host; !host.empty()) {
-    auto refusal = drain(host, drains_asked_at_.try_emplace(host, now).first->second, now);
-    if (refusal) drains_asked_at_.erase(host);
+    auto refusal = drain(host, now);
+    if (refusal) drains_.erase(host);
     return refusal;
   }
   if (interrupted_by_ != 0 || is_over_) return "";
@@ -151,6 +151,7 @@ void Controller::judge_stop_requests(Time now) {
 
 void Controller::end_attempt(Time now) {
   is_running_ = false;
+  if (!drains_.empty()) await_more_drains(now);
   judge_stop_requests(now);
   const bool is_loss_known =
       !record_.losses.empty() && record_.losses.back().attempt == record_.attempt;

@@ -25,54 +25,6 @@ std::int32_t Controller::available_spares(Time now) const {
   return all - static_cast<std::int32_t>(std::ranges::count_if(roster(), is_available));
 }
 
-// It counts the keepers that have spoken since that time. Without one, it counts all for which
-// there is hope: also one whose pulse is late, or that has yet to call.
-std::int32_t Controller::spares_left_without(const std::vector<KeeperId>& leavers,
-                                             std::optional<Time> since, Time now) const {
-  constexpr Duration kHopeless = 3 * kPulseInterval;
-  std::int32_t staying = 0;
-  for (KeeperId id = 0; id < std::ssize(keepers_); ++id) {
-    const Keeper& keeper = keepers_[id];
-    if (std::ranges::count(leavers, id) > 0 || prospect_of(id, now) == Prospect::kLost) continue;
-    if (keeper.spoke_at == Time::min()) {
-      staying += !since && !was_ever_lost(id, losses());
-    } else if (!since) {
-      staying += now - keeper.heard_at <= kHopeless;
-    } else {
-      staying += keeper.spoke_at >= *since &&
-                 (keeper.state == State::kReady || std::ranges::count(roster(), id) > 0);
-    }
-  }
-  return staying - config_.machines;
-}
-
-// A drain must never be what ends a job. So its answer waits for as long as it depends on a keeper
-// whose pulse is late. The last spare goes only once all have spoken again, since one of them may
-// have been lost a moment ago.
-std::optional<std::string> Controller::drain(const std::string& host, Time asked_at, Time now) {
-  constexpr Duration kPunctual = kPulseInterval + kPulseInterval / 4;
-  if (config_.restarts == 0) return "a job without --restarts cannot do without any of its hosts";
-  std::vector<KeeperId> named;
-  for (KeeperId id = 0; id < std::ssize(keepers_); ++id) {
-    if (port_.is_called(id, host)) named.push_back(id);
-  }
-  if (named.empty()) return fmt::format("the job has no host '{}'", host);
-  std::erase_if(named, [this](KeeperId id) { return keepers_[id].leave != Leave::kNone; });
-  const bool has_a_seat = std::ranges::find_first_of(named, roster()) != named.end();
-  if (has_a_seat && (is_over_ || !may_restart()))
-    return "the job has no restart left, so it cannot do without that host";
-  if (spares_left_without(named, std::nullopt, now) < 0)
-    return "the job has no spare left to take the place of that host";
-  const std::int32_t left = spares_left_without(named, now - kPunctual, now);
-  if (left < 0 || (left == 0 && spares_left_without(named, asked_at, now) < 0)) return std::nullopt;
-  for (const KeeperId id : named) {
-    on_leave(id, Leave::kDrained, now);
-    port_.send_away(id);
-  }
-  if (!named.empty()) port_.say(fmt::format("draining {}", host));
-  return "";
-}
-
 // Not while the whole job may be ending, or it may be we who are cut off.
 void Controller::watch_spares(Time now) {
   if (config_.spares == 0 || !is_sound() || has_any_ended_ || now < signals_known_at_ ||
@@ -144,14 +96,49 @@ void Controller::lack_a_spare_for(NodeId machine, std::size_t gaps, Time now) {
   is_over_ = true;
 }
 
+CopyMap Controller::copy_map() const {
+  std::vector<Copies> reports(keepers_.size());
+  std::ranges::transform(keepers_, reports.begin(),
+                         [](const Keeper& keeper) { return keeper.account.copies; });
+  return CopyMap(std::move(reports));
+}
+
+// A part of the checkpoint is on no keeper that could have a seat, and one that has it may be back
+// soon. We may never have heard what a machine of the last attempt has.
+bool Controller::awaits_a_holder(const CopyMap& copies, const std::vector<bool>& is_fit, Time now) {
+  std::vector<bool> may_come = is_fit;
+  bool is_any_unheard = false;
+  for (KeeperId id = 0; id < std::ssize(keepers_); ++id) {
+    const Keeper& keeper = keepers_[id];
+    const bool may_return = keeper.leave == Leave::kNone ||
+                            (config_.may_hosts_return && keeper.leave != Leave::kDrained);
+    if (is_fit[id] || keeper.why_gone || !may_return) continue;
+    may_come[id] = true;
+    is_any_unheard |=
+        attempts() == 0 ? prospect_of(id, now) == Prospect::kInDoubt
+                        : keeper.account.copies.epoch == 0 && std::ranges::count(roster(), id) > 0;
+  }
+  if (!is_any_unheard && !copies.is_whole_on(may_come)) return false;
+  if (holders_due_by_ == kNever) {
+    holders_due_by_ = now + config_.start_timeout;
+    port_.say(fmt::format("waiting for up to {} for a host that has a part of the checkpoint",
+                          format_duration(config_.start_timeout)));
+  }
+  return now < holders_due_by_;
+}
+
 void Controller::fill_seats(const std::vector<bool>& is_available, Time now) {
   const auto likely = next_roster(roster(), is_available, losses(), suspect_);
   if (!likely || !port_.may_seat(*likely)) return;
   const std::int64_t round = survey_.round();
-  const auto seats =
+  auto seats =
       survey_.seat({outcome_, record_.roster, is_available, record_.losses, suspect_}, now);
   if (survey_.round() != round) port_.begin_round(survey_);
-  if (!seats || !port_.may_seat(seats->roster)) return;
+  if (!seats) return;
+  const CopyMap copies = copy_map();
+  if (!copies.is_whole_on(seats->is_fit) && awaits_a_holder(copies, seats->is_fit, now)) return;
+  copies.seat_holders(seats->roster, roster(), seats->is_fit);
+  if (!port_.may_seat(seats->roster)) return;
   if (seats->is_blame_refuted) {
     const NodeId blamed = outcome_.blame.machine;
     port_.say(fmt::format("{} is sound; {} was the one cut off", name_of(blamed),
@@ -169,11 +156,13 @@ void Controller::begin_attempt(const std::vector<KeeperId>& next, Time now) {
     is_over_ = true;
     return;
   }
+  const CopyMap copies = copy_map();
   std::vector<std::string> changes;
   for (NodeId machine = 0; machine < config_.machines; ++machine) {
     if (next[machine] == roster()[machine]) continue;
-    changes.push_back(fmt::format("a spare ({}) takes the place of {}",
-                                  port_.host_of(next[machine]), name_of(machine)));
+    changes.push_back(fmt::format(
+        "a spare ({}) takes the place of {}{}", port_.host_of(next[machine]), name_of(machine),
+        copies.holds_any(next[machine]) ? ", and brings checkpoint files" : ""));
     if (attempts() > 0) note_loss(machine);
   }
   record_.is_counted = attempts() > 0 && !is_restart_free_;
@@ -202,7 +191,7 @@ void Controller::enter_attempt(Time now) {
   pooled_stops_.reset();
   kept_signals_ = KeptSignals(roster(), config_.silence_limit);
   for (const int signal : record_.owed_signals) kept_signals_.on_order(signal, now);
-  jobs_own_failure_at_ = returns_due_by_ = kNever;
+  jobs_own_failure_at_ = returns_due_by_ = holders_due_by_ = kNever;
   suspect_.reset();
   survey_ = {};
 }

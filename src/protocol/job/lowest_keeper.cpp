@@ -31,7 +31,9 @@ void Regrouping::tell_controller(KeeperId keeper, Time now) {
   }
   const bool is_fresh = hears(keeper, now);
   if (is_fresh) controller_->on_heard(keeper, now);
-  Account account = knows_plan ? standing.account : Account{.leave = standing.account.leave};
+  Account account =
+      knows_plan ? standing.account
+                 : Account{.leave = standing.account.leave, .copies = standing.account.copies};
   // A drain waits until we can speak for the job, and a stop is not for us to grant.
   if (own_.may_run_elsewhere || account.wish.is_a_stop()) account.wish = {};
   controller_->on_account(keeper, account, is_own ? now : peers_[keeper].heard_at);
@@ -70,6 +72,20 @@ void Regrouping::begin_attempt() {
   for (const KeeperId keeper : next.roster)
     next.tickets.push_back(fresh_standing(keeper, now)->ticket);
   adopt(next, now);
+}
+
+std::optional<std::string> Regrouping::obstacle_to_drain(const std::vector<KeeperId>& named) {
+  if (std::ranges::find_first_of(named, plan_.roster) == named.end()) return std::nullopt;
+  const bool moves_rank_zero = std::ranges::count(named, plan_.roster.front()) > 0;
+  for (KeeperId keeper = 0; keeper < std::ssize(peers_); ++keeper) {
+    const Standing* standing = fresh_standing(keeper, last_awake_);
+    if (!standing || std::ranges::count(named, keeper) > 0) continue;
+    if (!standing->obstacle.empty()) return "the job could not be restarted: " + standing->obstacle;
+    if (moves_rank_zero && std::ranges::count(plan_.roster, keeper) == 0 &&
+        !port_.could_be_machine_zero(card_of(keeper)))
+      return "rank 0 could not move, since the spare " + host_of(keeper) + " has another input";
+  }
+  return std::nullopt;
 }
 
 // A keeper shows none while it has ranks.

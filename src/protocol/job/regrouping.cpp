@@ -84,6 +84,7 @@ void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
   }
   obey(other.stop, other.sends_away);
   own_.is_stop_certain |= other.is_stop_certain;
+  own_.has_stop_reached_all |= other.has_stop_reached_all && other.seed == own_.seed;
   take_answer(other.answer);
   // Taken only once, or the fastest clock would push all others ahead.
   if (other.age_ns > 0 && job_began_at_ == kNever) job_began_at_ = now - Duration(other.age_ns);
@@ -211,7 +212,9 @@ void Regrouping::adopt(const Plan& plan, Time now) {
           .account = {.ranks = {.attempt = plan.attempt},
                       .leave = own_.account.leave,
                       .awaits_exit_code = own_.account.awaits_exit_code,
+                      .copies = own_.account.copies,
                       .wish = own_.account.wish},
+          .obstacle = own_.obstacle,
           .is_stop_certain = own_.is_stop_certain,
           .spares_left = own_.spares_left,
           .stop = own_.stop,
@@ -280,14 +283,24 @@ void Regrouping::on_wish(const Wish& wish) {
   if (wish.is_a_stop()) obey({.by_user = 1}, false);
 }
 
-// Until then we may be the ones who are cut off, and the job may go on without us.
+// Until it is certain, we may be the ones who are cut off, and the job may go on without us. And
+// those who know of it could all be started afresh, so it must also have reached the ranks.
 void Regrouping::confirm_stop() {
   if (own_.stop.by_user == 0) return;
   const auto others = std::ranges::count_if(
       peers_, [](const Peer& peer) { return peer.standing && peer.standing->stop.by_user != 0; });
   own_.is_stop_certain |= others >= config_.spares;
-  if (own_.is_stop_certain && own_.account.wish.is_a_stop())
-    take_answer({own_.account.wish.number});
+  const auto has_stop = [this](KeeperId keeper) {
+    const std::optional<Standing>& other = peers_[keeper].standing;
+    return keeper == self_ || (other && other->stop.by_user != 0);
+  };
+  own_.has_stop_reached_all |= std::ranges::all_of(plan_.roster, has_stop);
+  if (!own_.is_stop_certain || !own_.account.wish.is_a_stop()) return;
+  if (own_.has_stop_reached_all || own_.news == News::kJobsEnd)
+    return take_answer({own_.account.wish.number});
+  if (stop_overdue_at_ == kNever) stop_overdue_at_ = last_awake_ + 2 * kPulseInterval;
+  if (last_awake_ >= stop_overdue_at_)
+    take_answer({own_.account.wish.number, "", "some machine has not heard of it yet"});
 }
 
 void Regrouping::obey(const StopRequests& stop, bool is_sent_away) {
@@ -299,7 +312,7 @@ void Regrouping::obey(const StopRequests& stop, bool is_sent_away) {
 
 void Regrouping::take_answer(const WishAnswer& answer) {
   if (answer.number == 0 || answer.number != own_.account.wish.number) return;
-  own_.account.wish = {};
+  if (answer.why_it_waits.empty()) own_.account.wish = {};
   port_.on_answer(answer);
 }
 

@@ -51,8 +51,11 @@ struct Standing {
   std::int64_t longest_grace_ns = 0;  // of all keepers that it has heard of
   Account account;                    // its ranks and signals are those of the latest plan
 
+  std::string obstacle;  // to a restart with this keeper, if any
+
   // More keepers than there are spares have had the user's stop, so no plan can do without one.
   bool is_stop_certain = false;
+  bool has_stop_reached_all = false;  // machines of the plan
 
   // From the controller.
   std::int32_t spares_left = 0;
@@ -109,6 +112,7 @@ class Regrouping : private Controller::Port {
     virtual void knock(std::int64_t /*round*/, const std::map<KeeperId, std::string>& /*cards*/) {}
     virtual void say(const std::string& /*line*/) {}
     virtual std::string host_on(const std::string& card) const { return card; }
+    virtual bool could_be_machine_zero(const std::string& /*card*/) const { return true; }
     virtual bool is_called(const std::string& card, const std::string& host) const {
       return host_on(card) == host;
     }
@@ -136,6 +140,8 @@ class Regrouping : private Controller::Port {
   // We have been started afresh in a seat of plan(), whose card is that of the keeper before us.
   bool has_a_predecessor() const;
   void on_predecessor_gone() { own_.account.is_predecessor_gone = true; }
+  void on_copies(const Copies& copies) { own_.account.copies = copies; }
+  void set_obstacle(std::string why) { own_.obstacle = std::move(why); }
   void on_wish(const Wish& wish);
   // Our attempt's failure then ends the job, whatever the controller thinks.
   void forbid_restarts() { may_restart_ = false; }
@@ -203,6 +209,7 @@ class Regrouping : private Controller::Port {
   std::map<KeeperId, std::string> targets_of(KeeperId keeper) const;
   const std::string& card_of(KeeperId keeper) const;
   void begin_attempt() override;
+  std::optional<std::string> obstacle_to_drain(const std::vector<KeeperId>& named) override;
   void stop_ranks(const StopRequests& why) override { obey(why, false); }
   void begin_round(const Survey& survey) override;
   void send_away(KeeperId keeper) override;
@@ -236,6 +243,7 @@ class Regrouping : private Controller::Port {
   Time waiting_since_;
   Time failed_at_ = kNever;  // when we first had news of plan_
   Time needed_until_{};      // if we are to leave
+  Time stop_overdue_at_ = kNever;
   Time ended_at_ = kNever;
   Time job_began_at_ = kNever;
 };

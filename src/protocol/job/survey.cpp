@@ -85,7 +85,7 @@ std::vector<bool> Survey::find_cut_off() const {
 std::optional<Survey::Seats> Survey::seat(const Candidates& all, Time now) {
   const auto by_blame = next_roster(all.roster, all.is_available, all.losses, all.suspect);
   if (!by_blame) return std::nullopt;
-  if (!is_worth_it(all)) return Seats{*by_blame};
+  if (!is_worth_it(all)) return Seats{*by_blame, all.is_available};
   if (round_ == 0 || now - round_began_ > kLifeOfARound) begin_round(all, now);
   const auto is_awaited = [](const Knocker& each) { return each.is_asked && !each.missed; };
   if (now - round_began_ < kTimeToAnswer && std::ranges::any_of(knockers_, is_awaited))
@@ -118,7 +118,8 @@ std::optional<Survey::Seats> Survey::seat(const Candidates& all, Time now) {
   const auto by_evidence =
       next_roster(all.roster, is_fit, all.losses, is_blame_refuted ? std::nullopt : all.suspect);
   // With too few, the hope is that the fault heals, or that a firewall has stopped only the knocks.
-  return by_evidence ? Seats{*by_evidence, is_blame_refuted} : Seats{*by_blame};
+  return by_evidence ? Seats{*by_evidence, is_fit, is_blame_refuted}
+                     : Seats{*by_blame, all.is_available};
 }
 
 }  // namespace sluice

@@ -26,6 +26,7 @@ class Survey {
   };
   struct Seats {
     std::vector<KeeperId> roster;
+    std::vector<bool> is_fit;       // by keeper: it could have had a seat
     bool is_blame_refuted = false;  // the failure was laid to a machine that is sound
   };
 

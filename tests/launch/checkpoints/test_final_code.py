@@ -46,8 +46,8 @@ class OnOneHost(Table, SaverTest):
     def check_join(self, *options):
         def launch(line, env, **streams):
             where = f"127.0.0.1:{free_port()}"
-            return [self.start_command(SLUICE, "run", "--nodes", 4, "--node-id", node, "--join", where,
-                                       "--job-name", "one", *options, *line,
+            return [self.start_command(SLUICE, "run", "--nodes", 4, "--node-id", node,
+                                       "--join", where, "--job-name", "one", *options, *line,
                                        env={**env, "SLUICE_SECRET": SECRET}, **streams)
                     for node in range(4)]
 

@@ -96,11 +96,17 @@ class OnOneHost(Table, LaunchTest):
 
     def test_mpiexec_passes_its_sigterm_on_to_the_ranks_alone(self):
         for hosts in "a,a", "a,b":
-            run = self.start_command(*HYDRA, "-hosts", hosts, "-n", 2, *SAVES, stdin=endless_input(),
+            run = self.start_command(*HYDRA, "-hosts", hosts, "-n", 2, *SAVES,
+                                     stdin=endless_input(),
                                      env={"LD_LIBRARY_PATH": SLUICE.parents[1] / "lib"})
             wait_until(lambda run=run: len(run.lines("ready")) == 2, "the ranks")
             os.kill(run.pid, signal.SIGTERM)
             self.assert_unfinished([run])
+
+    def test_a_job_under_mpiexec_leaves_nothing_that_fails_the_script_around_it(self):
+        (self.directory / "stop").touch()
+        self.assert_succeeds(self.start("-n", 1, "--no-mpi", "sh", "-c", '"$@"', "sh", *HYDRA,
+                                        "-n", 2, *SAVES))
 
     def test_a_signal_after_the_end_of_ranks_without_mpi_stops_nobody(self):
         for options in (), ("--restarts", 1):

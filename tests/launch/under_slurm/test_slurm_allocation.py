@@ -40,7 +40,8 @@ class Allocation(slurm.SlurmTest):
             run = self.spread("-n", 6, "--grace", 600, *WRAPPER, subject(), "checkpoint")
             run.wait_ready(6)
             self.send(number)
-            self.assert_ends_with(run, 0)
+            self.assert_ends_with(run, 143 if number == signal.SIGTERM else 0)
+            self.assertNotIn("job-fatal", run.err)
             self.assertEqual(run.lines("checkpoint"),
                              [f"checkpoint {rank} on {number}: 15" for rank in range(6)])
 
@@ -206,7 +207,8 @@ class Allocation(slurm.SlurmTest):
         self.send(signal.SIGTERM)
         time.sleep(2)
         (self.directory / "stop").touch()
-        self.assert_ends_with(run, 0)
+        self.assert_ends_with(run, 143)
+        self.assertIn("have ended in good order", run.err)
 
     def test_ctrl_c_or_a_second_sigterm_ends_the_job(self):
         for numbers in ([signal.SIGINT], [signal.SIGTERM] * 2):

@@ -1,10 +1,12 @@
 // A job and the faults that strike it, for the simulator of launches.
 #pragma once
 
+#include <memory>
 #include <random>
 #include <vector>
 
 #include "protocol/job/roster.h"
+#include "simulated_checkpoints.h"
 
 namespace sluice::simulated {
 
@@ -23,7 +25,7 @@ struct Fault {
     kDataSwitch,   // the victims still reach each other
     kPath,         // between the first victim and the next keeper
     kFrontPaused,  // nothing under --join
-    // After these the hosts come back with an empty disk.
+    // After these the hosts come back, with an empty disk unless `spares_disk`.
     kPowerLoss,
     kKilled,  // every process, while the kernel refuses calls
     kKeeperKilled,
@@ -46,6 +48,7 @@ struct Fault {
   KeeperId first = 0;
   std::int32_t victims = 1;
   Duration length = kForGood;
+  bool spares_disk = false;
 };
 
 struct Scenario {
@@ -58,6 +61,9 @@ struct Scenario {
     kProofNotAwaited,
     kOwedSignalsDropped,
     kAccountsOfStopsDropped,
+    kCopiesNotReported,
+    kPiecesNotListed,
+    kSparesDoNotLook,
   };
 
   static Scenario draw(Mode mode, unsigned seed) {
@@ -106,6 +112,48 @@ struct Scenario {
     return job;
   }
 
+  // A job with the checkpoint library, whose drains and losses wait for no repair.
+  static Scenario draw_with_copies(Mode mode, unsigned seed) {
+    std::mt19937 random(seed ^ 0x5a5a'5a5a);
+    const auto below = [&random](int end) { return static_cast<int>(random() % end); };
+    Scenario job{.mode = mode, .machines = 2 + below(below(4) == 0 ? 11 : 5), .seed = seed};
+    job.spares = 1 + below(mode == Mode::kJoin ? job.machines - 1 : job.machines + 2);
+    job.restarts = 1 + below(5);
+    job.work = seconds(30 + below(60));
+    job.loading = std::chrono::milliseconds(below(2) * below(10'000));
+    if (below(8) > 0) job.checkpoint = std::chrono::milliseconds(1 + below(2000));
+    job.checkpoints =
+        std::make_shared<Checkpoints>(job.keepers(), job.machines, 1 + below(2), below(30));
+    job.draw_faults_of_copies(random);
+    return job;
+  }
+
+  // It finds the disks as this one has left them.
+  Scenario requeued() const {
+    Scenario job = *this;
+    job.is_requeued = true;
+    std::mt19937 random(++job.seed * 7919);
+    job.draw_faults_of_copies(random);
+    return job;
+  }
+
+  void draw_faults_of_copies(std::mt19937& random) {
+    using enum Fault::Kind;
+    constexpr Fault::Kind kKinds[] = {kDrain,  kDrain,  kDrain,     kDrain,        kDrain,
+                                      kDrain,  kStop,   kShutdown,  kCut,          kCut,
+                                      kFrozen, kKilled, kPowerLoss, kKeeperKilled, kRankKilled};
+    const auto below = [&random](int end) { return static_cast<int>(random() % end); };
+    faults.clear();
+    Duration at = seconds(below(15));
+    for (int count = 1 + below(7); count > 0; --count) {
+      at += std::chrono::milliseconds(below(std::array{700, 6'000, 35'000}[below(3)]));
+      Fault& fault = faults.emplace_back(Fault{kKinds[below(15)], at, below(keepers())});
+      if (fault.kind == kCut && below(2) == 0) fault.victims += below(keepers() - fault.first);
+      if (below(4) > 0) fault.length = std::chrono::milliseconds(below(70'000));
+      fault.spares_disk = below(2) == 0;
+    }
+  }
+
   std::int32_t keepers() const { return machines + spares; }
 
   Mode mode = Mode::kFront;
@@ -118,6 +166,9 @@ struct Scenario {
   Duration work = seconds(100);     // which each attempt does from the start
   std::optional<Duration> checkpoint;  // after SIGTERM, and it then exits with 0; or else it dies
   std::optional<Duration> time_limit;
+  Duration loading{};                        // before each attempt's restore
+  std::shared_ptr<Checkpoints> checkpoints;  // null for a job without the library
+  bool is_requeued = false;
   std::vector<Fault> faults;
   unsigned seed = 0;
   PlantedBug bug = PlantedBug::kNone;

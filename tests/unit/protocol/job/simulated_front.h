@@ -60,6 +60,7 @@ class Front : public Hosts, private Controller::Port {
   void greet(KeeperId id) {
     keepers_[id] = {};
     keepers_[id].lease.set_terms({.may_restart = job_.restarts > 0, .is_remote = true});
+    if (look_at_copies(id)) on_account(id);
     offer_machine(id);
   }
 

@@ -53,6 +53,7 @@ std::string Hosts::judge_the_end() const {
     leavers += fault.kind == Kind::kDrain || fault.kind == Kind::kShutdown ? fault.victims : 0;
   if (job_.mode == Mode::kFront && attempts() > job_.restarts + 1 + leavers)
     return "too many attempts";
+  if (has_lost_checkpoint_) return "";  // run_library() has judged that
   std::int32_t grave = 0;
   std::int32_t victims = 0;
   Duration calm_from = Duration::min();
@@ -84,7 +85,7 @@ std::string Hosts::judge_the_end() const {
   if (const std::string loss = grave == 1 && victims == 1 ? judge_signal() : ""; !loss.empty())
     return loss;
   // Either end of a path may be replaced, and the larger side of a switch stays.
-  if (struck_.size() != 1 || struck_[0].kind == Kind::kPath ||
+  if (job_.is_requeued || struck_.size() != 1 || struck_[0].kind == Kind::kPath ||
       (struck_[0].kind == Kind::kDataSwitch && 2 * victims >= job_.keepers()))
     return "";
   for (NodeId machine = 0; machine < job_.machines; ++machine) {
@@ -114,7 +115,7 @@ std::string Hosts::judge_signal() const {
 }
 
 void Hosts::note_answer(const WishAnswer& answer) {
-  if (struck_.at(answer.number - 1).kind == Kind::kStop && answer.refusal.empty())
+  if (struck_.at(answer.number - 1).kind == Kind::kStop && answer == WishAnswer{answer.number})
     stop_granted_at_ = std::min(stop_granted_at_, now_);
 }
 
@@ -146,6 +147,7 @@ void Hosts::strike(const Fault& fault, KeeperId id) {
   if (kind == Kind::kPowerLoss) host.has_power = false;
   if (kind == Kind::kPowerLoss || kind == Kind::kKilled) {
     host.ranks.reset();
+    if (!fault.spares_disk) lose_disk(id);
     lose_keeper(id, fault.length);
   }
   if (kind == Kind::kUserSignal) {
@@ -154,6 +156,7 @@ void Hosts::strike(const Fault& fault, KeeperId id) {
     for (Host& each : hosts_) each.has_signal_pending = each.has_keeper;
   }
   if (!is_awake(id) || !host.has_keeper) return;
+  if (kind == Kind::kDrain) host.drain_asked_at = std::min(host.drain_asked_at, now_);
   if (kind == Kind::kDrain || kind == Kind::kStop) {
     host.account.wish = {std::ssize(struck_),
                          kind == Kind::kDrain ? fmt::format("host{}", id) : ""};
@@ -166,6 +169,7 @@ void Hosts::strike(const Fault& fault, KeeperId id) {
   if (kind == Kind::kShutdown) {
     host.off_at = now_ + seconds(1 + draw(15));
     host.back_at = host.off_at + fault.length;
+    host.loses_disk_when_off = !fault.spares_disk;
     ever_signalled_.insert(id);
     leave(id, job_.mode == Mode::kJoin ? Leave::kSignalledOnPurpose : Leave::kSignalled);
   }
@@ -173,7 +177,13 @@ void Hosts::strike(const Fault& fault, KeeperId id) {
   if (kind == Kind::kAbort && host.ranks) fail(id, {});
 }
 
+void Hosts::lose_disk(KeeperId id) {
+  disk_lost_at_ = now_;
+  if (job_.checkpoints) job_.checkpoints->lose_disk(id);
+}
+
 void Hosts::lose_keeper(KeeperId id, Duration length) {
+  if (job_.checkpoints) job_.checkpoints->lose_desk(id);
   stop_granted_at_ = kNever;  // those who knew of it may be started afresh
   hosts_[id].back_at = now_ + length;
   hosts_[id].round = 0;
@@ -214,6 +224,10 @@ void Hosts::start_ranks(KeeperId id, const std::string& attempt, const Record& r
   const auto [entry, is_new] =
       attempts_.try_emplace(attempt, Attempt{record.roster, job_.work, now_});
   if (is_new) latest_ = attempt;
+  if (is_new)
+    entry->second.progress = {record.attempt, record.roster,
+                              static_cast<int>(job_.loading / kStep)};
+  if (job_.checkpoints) job_.checkpoints->seat(id, record.attempt);
   if (is_new && record.attempt == 0) first_began_ = now_;
   // A plan that was made in time may take so long to be accepted, and is then stopped at once.
   if (is_new && job_.time_limit &&
@@ -249,6 +263,7 @@ void Hosts::leave(KeeperId id, Leave why) {
   on_account(id);
   if (host.ranks)
     stop_ranks(id, {.signalled_hosts = why != Leave::kDrained, .machine = host.ranks->machine});
+  take_disk_of_drained(id);
 }
 
 // With an empty request, the agent has only heard of another machine's.
@@ -304,6 +319,7 @@ void Hosts::run_host(KeeperId id) {
   if (now_ >= host.off_at) {
     host.off_at = kNever;
     host.ranks.reset();
+    if (host.loses_disk_when_off) lose_disk(id);
     lose_keeper(id, host.back_at - now_);
     host.has_power = false;
   }
@@ -311,6 +327,7 @@ void Hosts::run_host(KeeperId id) {
     host.has_rebooted |= !std::exchange(host.has_power, true);
     if (is_awake(id)) start_keeper(id);
     if (host.has_keeper) host.back_at = kNever;
+    host.keeper_since = now_;
   }
   // The kernel does this even on a frozen host, whose keeper learns of it when it wakes.
   const bool has_fuse_blown = host.ranks && now_ - kFusesDelay >= host.ranks->lease_end;
@@ -323,6 +340,8 @@ void Hosts::run_host(KeeperId id) {
   if (has_fuse_blown)
     kill_ranks(id, launchers_failure("fuse", Blame::on_machine(host.ranks->machine)));
   if (host.ranks && run_agent(id)) ++linked_machines_[host.ranks->attempt];
+  const bool is_time_to_glance = ((now_ - started_at_) / kStep + id) % 2 == 0;
+  if (host.ranks && host.has_keeper && is_time_to_glance && look_at_copies(id)) on_account(id);
   if (host.round == 0) return;
   std::erase_if(host.missed, [&](KeeperId target) {
     return job_.bug == Bug::kKnocksAlwaysAnswered ||
@@ -345,8 +364,10 @@ void Hosts::end_ranks(KeeperId id, bool has_finished) {
     if (account.own_stop && account.own_stop->by_time_limit != 0)
       account.outcome = Outcome::spoilt("out of time", kExitTimeLimit);
   }
+  look_at_copies(id);
   on_account(id);
   on_ended(id);
+  take_disk_of_drained(id);
 }
 
 // Returns whether it is sound, and has all its links.
@@ -399,7 +420,9 @@ bool Hosts::run_agent(KeeperId id) {
 void Hosts::do_work() {
   for (const auto& [attempt, machines] : std::exchange(linked_machines_, {})) {
     if (machines < job_.machines) continue;
-    (attempt->stops.empty() ? attempt->work_left : attempt->checkpoint_left) -= kStep;
+    const bool has_saved = run_library(*attempt);
+    if (attempt->stops.empty()) attempt->work_left -= kStep;
+    if (!attempt->stops.empty() && has_saved) attempt->checkpoint_left -= kStep;
     if (attempt->stops.empty() && attempt->began > stop_granted_at_)
       broken_ = "a job ran on after its stop had been granted";
     if (std::exchange(attempt->is_past_init, true)) continue;

@@ -17,7 +17,9 @@ class Hosts {
   static constexpr Duration kStep = std::chrono::milliseconds(250);
   static constexpr Duration kStartTimeout = seconds(60);
 
-  explicit Hosts(const Scenario& job) : job_(job), hosts_(job.keepers()), random_(job.seed) {}
+  explicit Hosts(const Scenario& job) : job_(job), hosts_(job.keepers()), random_(job.seed) {
+    if (job.checkpoints) job.checkpoints->begin_launch();
+  }
   virtual ~Hosts() = default;
 
   // Returns the promise that was broken, or nothing.
@@ -43,6 +45,7 @@ class Hosts {
     NodeId first_stopped = -1;
     std::map<NodeId, Time> signalled_at;    // while its ranks were sound
     std::map<NodeId, JobFailure> failures;  // as each machine has it
+    Checkpoints::Progress progress;
   };
   struct Ranks {
     Attempt* attempt;
@@ -69,6 +72,9 @@ class Hosts {
     std::int64_t round = 0;  // of its knocks, while they last
     std::vector<KeeperId> missed;
     Time knocked_at{};
+    Time keeper_since{};
+    Time drain_asked_at = kNever;
+    bool loses_disk_when_off = false;
   };
 
   // What a keeper would hear of, and do.
@@ -107,6 +113,7 @@ class Hosts {
   void kill_ranks(KeeperId id, const JobFailure& failure);
   void keep_lease(KeeperId id, Time end);
   void knock(KeeperId id, std::int64_t round, const std::vector<KeeperId>& targets);
+  bool look_at_copies(KeeperId id);
   void note_answer(const WishAnswer& answer);
   void note_exit_code(std::int32_t code, const std::string& attempt);
 
@@ -127,6 +134,10 @@ class Hosts {
   void end_ranks(KeeperId id, bool has_finished);
   void signal_ranks(KeeperId id);
   void do_work();
+  bool run_library(Attempt& attempt);
+  bool has_been_sound(KeeperId id, Time since) const;
+  void take_disk_of_drained(KeeperId id);
+  void lose_disk(KeeperId id);
   std::string judge_the_end() const;
   std::string judge_signal() const;
   bool has_user_stopped_it() const;
@@ -141,6 +152,8 @@ class Hosts {
   Time resumed_at_ = kNever;
   std::optional<std::int32_t> exit_code_;
   bool has_succeeded_ = false;
+  bool has_lost_checkpoint_ = false;
+  Time disk_lost_at_{};
   const Time started_at_ = now_;
   Time first_began_{};
   Time ended_at_{};

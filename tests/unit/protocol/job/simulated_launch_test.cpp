@@ -61,6 +61,24 @@ class SimulatedLaunch : public testing::TestWithParam<Mode> {
     return false;
   }
 
+  // Returns the first broken promise, with its story.
+  static std::string run_with_requeues(Scenario job) {
+    for (int launches = 0; launches < 3; ++launches, job = job.requeued()) {
+      const std::unique_ptr<Hosts> hosts = launch(job);
+      if (const std::string broken = hosts->run(); !broken.empty())
+        return fmt::format("{}, in launch {} with {}", broken, launches, describe(job, *hosts));
+      if (hosts->has_succeeded()) break;
+    }
+    return "";
+  }
+
+  static Scenario with_copies(Scenario job) {
+    job.mode = GetParam();
+    job.checkpoint = Hosts::kStep;
+    job.checkpoints = std::make_shared<Checkpoints>(job.keepers(), job.machines, 1, 8);
+    return job;
+  }
+
   // LAUNCH_SEEDS asks for more, from LAUNCH_FIRST_SEED on.
   static void run_seeds(Draw draw) {
     const unsigned first = number_in("LAUNCH_FIRST_SEED", 0);
@@ -85,6 +103,52 @@ TEST_P(SimulatedLaunch, KeepsItsPromisesWithSignalsDrainsAndATimeLimit) {
 TEST_P(SimulatedLaunch, NoticesALostSignalAndACheckpointThatPassesForTheEnd) {
   EXPECT_TRUE(is_noticed(Bug::kOwedSignalsDropped, "a signal was lost", Scenario::draw_with_user));
   EXPECT_TRUE(is_noticed(Bug::kAccountsOfStopsDropped, "exit code 0", Scenario::draw_with_user));
+}
+
+TEST_P(SimulatedLaunch, NeitherSendsAwayNorPassesOverTheOnlyCopyOfACheckpoint) {
+  const unsigned first = number_in("LAUNCH_FIRST_SEED", 0);
+  for (unsigned seed = first; seed < first + number_in("LAUNCH_SEEDS", 1000); ++seed)
+    EXPECT_EQ(run_with_requeues(Scenario::draw_with_copies(GetParam(), seed)), "") << seed;
+}
+
+TEST_P(SimulatedLaunch, NoticesKeepersThatDoNotTellOfTheirCopies) {
+  for (const auto& [bug, complaint] : {std::pair(Bug::kCopiesNotReported, "a drain took"),
+                                       {Bug::kCopiesNotReported, "a whole copy was passed over"},
+                                       {Bug::kPiecesNotListed, "a drain took"},
+                                       {Bug::kSparesDoNotLook, "a whole copy was passed over"}}) {
+    unsigned seed = 0;
+    for (; seed < 20'000; ++seed) {
+      Scenario job = Scenario::draw_with_copies(GetParam(), seed);
+      job.bug = bug;
+      if (run_with_requeues(job).starts_with(complaint)) break;
+    }
+    EXPECT_LT(seed, 20'000U) << complaint;
+  }
+}
+
+TEST_P(SimulatedLaunch, BothHoldersOfAPieceCanBeDrainedAtAnyInterval) {
+  for (const Duration loading : {seconds(0), seconds(8)}) {
+    for (Duration gap{}; gap < loading + seconds(7); gap += Hosts::kStep) {
+      Scenario job{.machines = 4, .spares = 2, .work = seconds(40), .loading = loading};
+      job.faults = {{Kind::kDrain, seconds(15), 0}, {Kind::kDrain, seconds(15) + gap, 2}};
+      const auto hosts = outlive(with_copies(job));
+      EXPECT_EQ(hosts->last_roster(), (std::vector{4, 1, 5, 3}));
+    }
+  }
+}
+
+TEST_P(SimulatedLaunch, HostsThatAreDrainedTogetherCostOneRestart) {
+  Scenario job{.machines = 12, .spares = 5, .work = seconds(20)};
+  for (const KeeperId id : {1, 2, 3, 7}) job.faults.push_back({Kind::kDrain, seconds(5), id});
+  EXPECT_EQ(outlive(with_copies(job))->attempts(), 2);
+}
+
+TEST_P(SimulatedLaunch, WaitsForOneOfTwoHoldersThatAreCutOff) {
+  for (Duration length = seconds(25); length < seconds(70); length += seconds(4)) {
+    Scenario job{.machines = 4, .spares = 2, .work = seconds(20)};
+    job.faults = {{Kind::kCut, seconds(9), 1, 1, length}, {Kind::kCut, seconds(9), 3}};
+    EXPECT_EQ(std::ranges::count(outlive(with_copies(job))->last_roster(), 1), 1);
+  }
 }
 
 TEST_P(SimulatedLaunch, MachinesThatLeaveOneAfterAnotherUseUpNoRestart) {

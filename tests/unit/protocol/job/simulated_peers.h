@@ -33,6 +33,7 @@ class Peers : public Hosts {
           regrouping(id, world.config(Controller::Post::kLowestKeeper), *this, world.now_),
           calls(id, world.job_.spares, *this) {
       regrouping.set_card(card());
+      if (world.look_at_copies(id)) regrouping.on_copies(world.hosts_[id].account.copies);
     }
 
     std::string card() const { return "host" + std::to_string(id); }
@@ -111,6 +112,7 @@ class Peers : public Hosts {
     if (account.wish.number != 0) keeper.regrouping.on_wish(std::exchange(account.wish, {}));
     for (const auto& [signal, at] : std::exchange(account.signalled_at_ns, {}))
       keeper.regrouping.on_user_signal(signal, now_);
+    keeper.regrouping.on_copies(account.copies);
     keeper.regrouping.on_account(account.ranks, now_);
   }
 
