@@ -80,6 +80,8 @@ class Agent {
   // For when the job has ended well. A program that came to MPI_Init only after its rank had exited
   // is no part of the job's verdict. This names one that has not come as far as MPI_Finalize.
   std::optional<JobFailure> find_unfinished_program() const;
+  // See rank/sample_timer.h.
+  void ask_for_stack_samples(bool are_wanted);
   // From now on a program outlives a filter of its output; see rank/lost_filter.h.
   void expect_lost_filters();
   bool has_lost_a_filter() const;

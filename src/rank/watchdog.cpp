@@ -17,6 +17,7 @@ namespace sluice {
 namespace {
 
 constexpr unsigned kTicksPerRenewal = 8;
+constexpr Duration kTimeBetweenStackSamples = std::chrono::milliseconds(5);
 
 // If this rank has been stopped too, as by Ctrl-Z, the agent is probably about to wake up. It then
 // gives the true cause.
@@ -134,6 +135,12 @@ void Watchdog::keep_descriptors() const {
 }
 
 void Watchdog::rest(Duration at_most) {
+  if (attachment_.agent().wants_stack_samples.load()) {
+    sample_timer_.renew();
+    at_most = std::min(at_most, kTimeBetweenStackSamples);
+  } else {
+    sample_timer_.stop();
+  }
   os::Doorbell& bell = attachment_.watchdog_bell();
   const os::Doorbell::Ticket ticket = bell.arm();
   attachment_.pass_on_wakeup();

@@ -19,6 +19,7 @@
 #include "os/thread.h"
 #include "rank/engine.h"
 #include "rank/hosted/deputy_call.h"
+#include "rank/sample_timer.h"
 
 namespace sluice {
 
@@ -58,6 +59,7 @@ class Watchdog {
   // Any other file is the program's, which may close it and wait for its reader to see the end.
   const bool keeps_standard_error_ = os::is_launchers_pipe(STDERR_FILENO);
   const std::optional<os::SignalTimer> lease_timer_;
+  SampleTimer sample_timer_;
   unsigned ticks_ = 0;
   Time last_look_{};
   Time agent_may_wake_until_{};  // after a pause of our own

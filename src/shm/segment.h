@@ -132,7 +132,8 @@ struct AgentBoard {
 
   // Stored in every turn of the agent, for the ranks' watchdogs. Relaxed: it orders nothing.
   alignas(2 * kCacheLine) std::atomic<Time> heartbeat;
-  std::atomic<Time> lease_end;       // likewise: when the ranks must be dead; zero without a lease
+  std::atomic<Time> lease_end;  // likewise: when the ranks must be dead; zero without a lease
+  std::atomic<bool> wants_stack_samples;  // see rank/sample_timer.h
   std::atomic<Duration> round_trip;  // a hint, stored once: to the nearest machine, at the start
   // By processor, a hint that an agent's reader is awake. A rank that waits there should sleep.
   alignas(2 * kCacheLine) std::array<std::atomic<bool>, os::CpuSet::kCapacity> has_reader;

@@ -2,11 +2,15 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
 #include "e2e/programs/program.h"
+
+extern "C" void __register_frame(void*);
 
 using namespace sluice_test;
 
@@ -109,6 +113,69 @@ void Poll(int times_in_a_row) {
   *static_cast<volatile char*>(mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) = 1;
 }
 
+// libgcc sorts such a frame at its first use, in memory from malloc(), whose lock free() holds.
+void CrashInMallocBesideCompiledCode() {
+  static char code[64];
+  static struct {
+    std::uint32_t length = 12, id = 0;
+    std::uint8_t rules[8] = {1, 0, 1, 0x78, 16};
+    std::uint32_t frames_length = 20, way_back = 20;
+    void* begin = code;
+    std::uint64_t size = sizeof code;
+    std::uint32_t end = 0;
+  } frames;
+  prctl(PR_SET_DUMPABLE, 0);
+  __register_frame(&frames);
+  void* volatile block = malloc(5000);
+  [[maybe_unused]] void* volatile next = malloc(5000);
+  for (int time = 0; time < 2; ++time) free(block);
+}
+
+// The line that names the bad buffer then waits for ever.
+void CrashWithFullErrorPipe() {
+  int ends[2];
+  prctl(PR_SET_DUMPABLE, 0);
+  if (pipe2(ends, O_NONBLOCK) != 0) std::abort();
+  while (write(ends[1], "x", 1) == 1) continue;
+  fcntl(ends[1], F_SETFL, 0);
+  dup2(ends[1], STDERR_FILENO);
+  MPI_Comm_rank(MPI_COMM_WORLD,
+                static_cast<int*>(mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)));
+}
+
+// A call that any signal would cut short, for each rank: three that sleep until the flag, and one
+// that is in and out of the kernel all the time. It aborts if a result is short.
+[[gnu::noinline]] void MakeFragileCalls() {
+  static char block[1 << 20];
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_STREAM, 0, ends) != 0 || write(ends[1], block, 1000) < 0) abort();
+  const int kind = Rank();
+  if (fork() == 0) {
+    close(ends[0]);
+    while (kind != 3 && access("go", F_OK) != 0) usleep(10'000);
+    std::ignore = write(ends[1], block, 1000);
+    while (read(ends[1], block, sizeof block) > 0) continue;
+    _exit(0);
+  }
+  const timeval limit{.tv_sec = 600};
+  bool is_whole = true;
+  if (kind == 0) is_whole = recv(ends[0], block, 2000, MSG_WAITALL) == 2000;
+  if (kind == 1) is_whole = write(ends[0], block, sizeof block) == sizeof block;
+  if (kind == 2) {
+    setsockopt(ends[0], SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit);
+    is_whole = read(ends[0], block, 1000) == 1000 && read(ends[0], block, 1000) == 1000;
+  }
+  while (kind == 3 && is_whole && access("go", F_OK) != 0)
+    is_whole = write(ends[0], block, sizeof block) == sizeof block;
+  if (!is_whole) abort();
+  close(ends[0]);
+  wait(nullptr);
+}
+
+[[gnu::noinline]] void Spin() {
+  for (volatile int count = 0; count < 1'000'000;) count = count + 1;
+}
+
 // Rank 1 sends to rank 0, until the flag.
 void StreamUntilGo(int size) {
   Stream stream(1);
@@ -209,6 +276,7 @@ int main(int argc, char** argv) {
   const bool has_threads =
       scene == "thread" || scene == "signal-handler" || scene == "receive-first-with-threads";
   if (scene == "crash-abort-handled") std::signal(SIGABRT, [](int) { _exit(42); });
+  if (scene == "spin-with-sigurg") std::signal(SIGURG, [](int) { std::abort(); });
   MPI_Init_thread(&argc, &argv, has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_FUNNELED, &provided);
   GetReady();
 
@@ -229,6 +297,8 @@ int main(int argc, char** argv) {
     return MPI_Finalize();
   } else if (scene.starts_with("stream-")) {
     StreamUntilGo(scene == "stream-long" ? 1 << 20 : kResultBytes);
+  } else if (scene == "fragile-calls") {
+    MakeFragileCalls();
   } else if (scene == "crossed-locks") {
     CrossLocks();
   } else if (scene == "signal-handler") {
@@ -244,6 +314,9 @@ int main(int argc, char** argv) {
   } else {
     if (scene == "poll") Poll(1);
     if (scene == "poll-often") Poll(1000);
+    while (scene.starts_with("spin") && access("go", F_OK) != 0) Spin();
+    if (scene == "crash-in-malloc") CrashInMallocBesideCompiledCode();
+    if (scene == "crash-with-full-pipe") CrashWithFullErrorPipe();
     if (scene.starts_with("crash-")) Crash(scene != "crash-store");
     if (scene == "thread") WaitForOwnThread();
     ComputeUntil("go");

@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import processes
-from job_test import sluice_run
+from job_test import SLUICE, sluice_run
 from scene import PATIENCE, WAITING, SceneTest, counts, sluice
 
 
@@ -51,6 +51,39 @@ class Stacks(SceneTest):
         processes.send_signal([pid], signal.SIGCONT)
         self.finish()
 
+    def test_a_rank_that_never_sleeps_shows_its_function(self):
+        self.start("spin", ranks=2)
+        self.stacks_when(lambda found: "Spin" in found.get((0,), {}).get("frames", []))
+        self.finish()
+
+    def test_no_system_call_is_cut_short(self):
+        self.start("fragile-calls", ranks=4)
+        for _ in range(5):
+            self.stacks_when(
+                lambda found: all(
+                    any("MakeFragileCalls" in frame for frame in group["frames"])
+                    for ranks, group in found.items()
+                    if ranks != (3,)
+                )
+            )
+        self.finish()
+
+    def test_a_look_that_is_killed_or_outlasts_the_ranks_fails_no_job(self):
+        for number in signal.SIGKILL, signal.SIGSTOP:
+            # A rank that takes SIGURG cannot be caught, so the look lasts a while.
+            self.start("spin-with-sigurg", ranks=2, linger=1)
+            look = subprocess.Popen([SLUICE, "status", self.job_id, "--stacks"])
+            self.addCleanup(look.wait)
+
+            def helpers():
+                family = processes.descendants(self.job.pid)
+                return [p for p in family if processes.status(p).get("Name") == "sluice-stacks"]
+
+            processes.send_signal(processes.wait_until(helpers, PATIENCE, "the look"), number)
+            self.finish()
+            for flag in "go", "ready":
+                (self.scratch / flag).unlink()
+
 
 class Crashes(SceneTest):
     def crash(self, scene):
@@ -69,6 +102,14 @@ class Crashes(SceneTest):
             self.assertEqual(run.returncode, 128 + number, run.stderr)
             self.assertIn(f"rank 0 has had {number.name} in\n", run.stderr)
             self.assertRegex(run.stderr, r"\n    \S*Crash\S* \(\S*status_scenes\+0x\w+\)\n")
+
+    def test_a_handler_that_cannot_go_on_does_not_keep_the_rank_alive(self):
+        for scene, number in (
+            ("crash-in-malloc", signal.SIGABRT),
+            ("crash-with-full-pipe", signal.SIGSEGV),
+        ):
+            run = self.crash(scene)
+            self.assertEqual(run.returncode, 128 + number, run.stderr)
 
     def test_the_programs_own_handler_stays(self):
         run = self.crash("crash-abort-handled")

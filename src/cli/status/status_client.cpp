@@ -92,8 +92,19 @@ bool Inquiry::wait(Duration for_greeting) {
 std::optional<Json> Inquiry::status() const {
   if (!answer_) return std::nullopt;
   if (answer_->contains(kRefusalKey)) throw LaunchError(answer_->at(kRefusalKey));
-  return Json::parse(answer_->at(kStatusTextKey).get<std::string>());
+  Json answer = Json::parse(answer_->at(kStatusTextKey).get<std::string>());
+  // Another release may have taken the request for another one.
+  const bool fits = detail_ == StatusDetail::kWish
+                        ? answer_->contains(kGrantKey)
+                        : (answer == Json::object()) == (detail_ == StatusDetail::kEnd);
+  if (!fits && !answer.is_null()) {
+    throw LaunchError(
+        "the job runs on another release of Sluice, and may not have understood; ask it with the "
+        "sluice command that started it");
+  }
+  return answer;
 }
+
 std::optional<int> Inquiry::wait_for_exit_code(Time deadline) {
   while (!exit_code_ && has_open_calls() && (loop_.run_once(deadline) > 0 || os::now() < deadline))
     continue;

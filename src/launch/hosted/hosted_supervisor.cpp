@@ -65,8 +65,7 @@ HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, 
                  std::move(setup), [this] { announce_before_telling(); },
                  std::bind_front(&HostedSupervisor::say, this)),
              loop),
-      status_service_(options, std::bind_front(&HostedSupervisor::say, this), agent_.machine(),
-                      loop) {
+      status_service_(options, std::bind_front(&HostedSupervisor::say, this), agent_, loop) {
   status_service_.pass_wishes_to(std::bind_front(&HostedControl::on_wish, &control_));
 }
 

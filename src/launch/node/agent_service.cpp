@@ -42,7 +42,7 @@ class AgentService : public NodeService {
   const std::optional<JobFailure>& failure() override { return agent_.machine().failure(); }
   bool claim_announcement() override { return agent_.claim_announcement(); }
   std::optional<int> exit_code() override { return agent_.machine().exit_code(); }
-  Machine* machine() override { return &agent_.machine(); }
+  Agent* agent() override { return &agent_; }
 
  private:
   Agent agent_;

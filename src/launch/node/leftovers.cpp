@@ -22,6 +22,7 @@ std::string describe(pid_t process, const std::string& name) {
 
 // By exit code, since a script passes on the signal that has killed its command in that way.
 void Leftovers::on_exited(const EndedChild& orphan) {
+  if (is_own_helper(orphan.pid)) return set_own_helper(0);
   const int code = os::exit_code_of(orphan.wait_status);
   if (code == 0 || code == os::exit_code_for_signal(SIGPIPE)) return;
   auto& first = code == os::exit_code_for_signal(SIGTERM) ? terminated_ : failed_;

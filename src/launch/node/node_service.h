@@ -62,7 +62,7 @@ class NodeService {
   // Set once this machine has nothing more to do for the others.
   virtual std::optional<int> exit_code() = 0;
   // Null unless the ranks run on Sluice.
-  virtual Machine* machine() { return nullptr; }
+  virtual Agent* agent() { return nullptr; }
 
  private:
   virtual void declare_failure(const std::string& what, int exit_code, Blame blame) = 0;

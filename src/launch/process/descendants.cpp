@@ -26,6 +26,7 @@ constexpr Duration kFirstNap = std::chrono::microseconds(200);
 constexpr Duration kLongestNap = std::chrono::milliseconds(50);
 
 bool has_abandoned = false;
+pid_t own_helper = 0;
 
 bool can_be_signalled(pid_t process) { return kill(process, 0) == 0; }
 
@@ -58,6 +59,9 @@ void dismiss_child(pid_t child) {
   waitpid(child, nullptr, 0);
 }
 
+void set_own_helper(pid_t child) { own_helper = child; }
+bool is_own_helper(pid_t child) { return child != 0 && child == own_helper; }
+
 bool has_abandoned_a_process() { return has_abandoned; }
 
 Descendants::Descendants() : spared_(children()) {
@@ -67,6 +71,7 @@ Descendants::Descendants() : spared_(children()) {
 std::vector<pid_t> Descendants::of_first_generation() const {
   std::vector<pid_t> ours;
   std::ranges::set_difference(children(), spared_, std::back_inserter(ours));
+  std::erase(ours, own_helper);
   return ours;
 }
 

@@ -14,6 +14,11 @@ namespace sluice::launch {
 // Kills and collects it, unless it has been collected already.
 void dismiss_child(pid_t child);
 
+// A child that is no part of the job, so that nobody waits for it or judges its end. Whoever
+// collects it sets 0.
+void set_own_helper(pid_t child);
+bool is_own_helper(pid_t child);
+
 // Whether abandon_the_stuck() has ever found one. It still holds the pipes of its output.
 bool has_abandoned_a_process();
 

@@ -22,7 +22,7 @@ class StatusService {
  public:
   using Speaker = std::function<void(const std::string& line)>;
 
-  StatusService(const RunOptions& options, Speaker say, Machine& machine, os::EventLoop& loop);
+  StatusService(const RunOptions& options, Speaker say, Agent& agent, os::EventLoop& loop);
 
   // For a request at any door, such as the join's. The door must exist for as long as turn() is
   // called.

@@ -18,17 +18,19 @@ inline constexpr const char* kStatusKey = "status";  // its value is a StatusDet
 inline constexpr const char* kStatusTextKey = "json";
 inline constexpr const char* kDrainedHostKey = "drain";
 inline constexpr const char* kWaitKey = "waits";  // why; the answer to the wish comes later
+inline constexpr const char* kGrantKey = "granted";
 inline constexpr const char* kExitCodeKey = "exit code";
 // In place of an exit code, which under another launcher only that one learns.
 inline constexpr int kEndedAtFinalize = -1;
 
+// A job may be older than the command that asks it, so these keep their numbers.
 enum class StatusDetail : std::uint8_t {
   kIdentity,  // which job this is, with no status poll
   kBrief,     // without the report's long lists
   kFull,
   kStacks,  // as kBrief, with the stacks of all ranks
   kEnd,     // an empty answer now, and kExitCodeKey when the job has ended
-  kWish,    // with kDrainedHostKey, which is empty for a stop; an empty answer grants it
+  kWish,    // with kDrainedHostKey, which is empty for a stop; kGrantKey in the answer grants it
 };
 
 inline constexpr Duration kTimeForStacks = std::chrono::seconds(10);  // at most

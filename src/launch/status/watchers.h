@@ -37,7 +37,7 @@ class Watchers {
 
 inline void answer_wish(Door& door, Door::Caller caller, const std::string& refusal) {
   if (!door.is_inside(caller)) return;
-  door.connection(caller).send(refusal.empty() ? Message{{kStatusTextKey, "{}"}}
+  door.connection(caller).send(refusal.empty() ? Message{{kStatusTextKey, "{}"}, {kGrantKey, true}}
                                                : Message{{kRefusalKey, refusal}});
 }
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 #include <unwind.h>
 
@@ -54,7 +55,6 @@ constexpr std::pair<int, const char*> kCrashes[] = {{SIGSEGV, "SIGSEGV"},
 void print_stack(int signal) {
   static std::array<char, PIPE_BUF> text;
   pollfd stream{.fd = STDERR_FILENO, .events = POLLOUT};
-  if (getpid() != own_process || signal_being_explained.exchange(signal) != 0) return;
   if (poll(&stream, 1, 0) <= 0 || stream.revents != POLLOUT) return;
   const char* const name =
       std::ranges::find(kCrashes, signal, &std::pair<int, const char*>::first)->second;
@@ -64,29 +64,55 @@ void print_stack(int signal) {
   std::ignore = write(STDERR_FILENO, text.data(), length);
 }
 
-void on_fault(int signal, siginfo_t* fault, void* /*context*/) {
+void unblock(int signal) {
+  sigset_t only;
+  sigemptyset(&only);
+  sigaddset(&only, signal);
+  pthread_sigmask(SIG_UNBLOCK, &only, nullptr);
+}
+
+[[noreturn]] void die_of(int signal) {
   std::signal(signal, SIG_DFL);
-  // The unwinder may fault on a smashed stack, and the rank must still die of its first signal.
-  if (const int first = signal_being_explained.load(); first != 0) {
-    sigset_t only;
-    sigemptyset(&only);
-    sigaddset(&only, first);
-    pthread_sigmask(SIG_UNBLOCK, &only, nullptr);
-    std::raise(first);
-  }
+  unblock(signal);
+  std::raise(signal);
+  _exit(128 + signal);  // the first process of a container ignores that
+}
+
+// The unwinder takes locks that the crashed code may hold, such as malloc's. So the kernel sends
+// the signal again. Not the C library's calls, which before 2.34 use malloc too.
+bool limit_time_to_explain(int signal) {
+  constexpr itimerspec kLimit{.it_value = {.tv_sec = 3}};
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = signal;
+  int timer = 0;
+  unblock(signal);
+  return syscall(SYS_timer_create, CLOCK_MONOTONIC, &event, &timer) == 0 &&
+         syscall(SYS_timer_settime, timer, 0, &kLimit, nullptr) == 0;
+}
+
+void name_bad_buffer(const void* address) {
+  std::array<char, 256> line;
+  const auto end = fmt::format_to_n(line.data(), line.size(),
+                                    "sluice: rank {}: in or after {}: cannot access the memory "
+                                    "at {}; check the buffer's address, count and datatype\n",
+                                    own_rank, latest_call.load(), address);
+  std::ignore = write(STDERR_FILENO, line.data(), end.out - line.data());
+}
+
+void on_fault(int signal, siginfo_t* fault, void* /*context*/) {
+  // The time is up, or the unwinder has faulted on a smashed stack, or another thread has crashed.
+  if (int first = 0; !signal_being_explained.compare_exchange_strong(first, signal)) die_of(first);
   const bool was_sent =
       fault->si_code <= 0 || (signal == SIGBUS && fault->si_code == BUS_MCEERR_AO);
-  if (signal == SIGSEGV && !was_sent && has_library_faulted()) {
-    std::array<char, 256> line;
-    const auto end = fmt::format_to_n(line.data(), line.size(),
-                                      "sluice: rank {}: in or after {}: cannot access the memory "
-                                      "at {}; check the buffer's address, count and datatype\n",
-                                      own_rank, latest_call.load(), fault->si_addr);
-    std::ignore = write(STDERR_FILENO, line.data(), end.out - line.data());
+  const bool is_own_doing = !was_sent || (signal == SIGABRT && fault->si_pid == getpid());
+  if (is_own_doing && getpid() == own_process && limit_time_to_explain(signal)) {
+    if (signal == SIGSEGV && has_library_faulted()) name_bad_buffer(fault->si_addr);
+    print_stack(signal);
   }
-  if (!was_sent || (signal == SIGABRT && fault->si_pid == getpid())) print_stack(signal);
   // A fault happens again when this returns. A signal that somebody has sent does not.
-  if (was_sent) std::raise(signal);
+  if (was_sent) die_of(signal);
+  std::signal(signal, SIG_DFL);
 }
 
 }  // namespace

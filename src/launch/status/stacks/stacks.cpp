@@ -10,14 +10,17 @@
 #include <filesystem>
 #include <fstream>
 
+#include "launch/process/descendants.h"
 #include "launch/process/pipe.h"
 #include "launch/status/stacks/unwinder.h"
 #include "launch/status/wording.h"
+#include "os/clock.h"
 
 namespace sluice::launch {
 namespace {
 
-constexpr unsigned kMostSeconds = 8;  // a rank that it has stopped goes on when it ends
+constexpr Duration kTimeToLook = std::chrono::seconds(6);
+constexpr Duration kLongestLife = std::chrono::seconds(8);  // a rank that it holds then goes on
 constexpr std::size_t kRequestsRemembered = 16;
 
 struct Stack {
@@ -39,7 +42,8 @@ bool is_a_rank(pid_t process) {
   return false;
 }
 
-Stack stack_of(pid_t process, Unwinder& unwinder) try {
+Stack stack_of(pid_t process, Unwinder& unwinder, Time limit) try {
+  if (os::now() > limit) return {.problem = "its machine has run out of time"};
   if (process == 0) return {.problem = "it has not called MPI_Init"};
   if (!is_a_rank(process)) return {.problem = "it has finished, or has its own PID namespace"};
   return {unwinder.stack_of(process)};
@@ -71,15 +75,11 @@ std::vector<Stack> stacks_in(const std::optional<std::string>& text, std::size_t
 void print_stacks(const std::vector<std::string>& arguments) {
   prctl(PR_SET_NAME, "sluice-stacks");
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  sigset_t none;
-  sigemptyset(&none);
-  sigprocmask(SIG_SETMASK, &none, nullptr);
-  std::signal(SIGALRM, SIG_DFL);
-  alarm(kMostSeconds);
+  const Time limit = os::now() + kTimeToLook;
   Unwinder unwinder;
   std::map<Stack, std::vector<std::size_t>> groups;
   for (std::size_t index = 0; index < arguments.size(); ++index)
-    groups[stack_of(std::stoi(arguments[index]), unwinder)].push_back(index);
+    groups[stack_of(std::stoi(arguments[index]), unwinder, limit)].push_back(index);
   // If they are too many, the outer calls go first.
   for (std::size_t depth = 32;; depth /= 2) {
     Json list = Json::array();
@@ -110,7 +110,7 @@ std::optional<std::string> StackCollector::stacks(std::uint64_t request,
 }
 
 void StackCollector::start(const std::vector<std::int32_t>& pids) try {
-  if (child_ != 0) waitpid(std::exchange(child_, 0), nullptr, WNOHANG);
+  if (is_own_helper(child_)) dismiss_child(child_);  // it has closed its output
   text_.clear();
   std::vector<std::string> words{"sluice", kStacksCommand};
   for (const std::int32_t pid : pids) words.push_back(std::to_string(pid));
@@ -124,10 +124,17 @@ void StackCollector::start(const std::vector<std::int32_t>& pids) try {
       posix_spawn(&child_, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) return;
+  set_own_helper(child_);
+  kill_at_ = os::now() + kLongestLife;
+  agent_.ask_for_stack_samples(true);
   loop_.add(pipe.reader.get(), EPOLLIN, [this](std::uint32_t) { read(); });
   pipe_ = std::move(pipe.reader);
 } catch (const std::system_error&) {
   // The machine is short of descriptors, and tells nothing.
+}
+
+void StackCollector::turn() {
+  if (pipe_ && os::now() >= kill_at_ && is_own_helper(child_)) kill(child_, SIGKILL);
 }
 
 void StackCollector::read() {
@@ -136,6 +143,7 @@ void StackCollector::read() {
   if (count > 0) return void(text_.append(chunk.data(), count));
   loop_.remove(pipe_.get());
   pipe_ = {};
+  agent_.ask_for_stack_samples(false);
 }
 
 Json group_stacks(const JobSnapshot& snapshot, const Report& report) {

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "agent/agent.h"
 #include "launch/report/report.h"
 #include "os/event_loop.h"
 #include "os/file_descriptor.h"
@@ -19,19 +20,22 @@ void print_stacks(const std::vector<std::string>& arguments);
 // In an agent.
 class StackCollector {
  public:
-  explicit StackCollector(os::EventLoop& loop) : loop_(loop) {}
+  StackCollector(Agent& agent, os::EventLoop& loop) : agent_(agent), loop_(loop) {}
   ~StackCollector();
 
   // The first call with a number has the stacks read, and a later one returns them.
   std::optional<std::string> stacks(std::uint64_t request, const std::vector<std::int32_t>& pids);
+  void turn();
 
  private:
   void start(const std::vector<std::int32_t>& pids);
   void read();
 
+  Agent& agent_;
   os::EventLoop& loop_;
   std::deque<std::uint64_t> requests_;  // the latest
   pid_t child_ = 0;
+  Time kill_at_ = kNever;
   os::FileDescriptor pipe_;  // while it prints
   std::string text_;
 };

@@ -1,92 +1,23 @@
 #include "launch/status/stacks/unwinder.h"
 
 #include <cxxabi.h>
-#include <dlfcn.h>
 #include <fmt/format.h>
-#include <sys/ptrace.h>
-#include <sys/wait.h>
 
 #include <algorithm>
-#include <cstring>
 #include <filesystem>
 #include <memory>
-#include <thread>
 
-#include "os/clock.h"
+#include "launch/status/stacks/libdw.h"
+#include "launch/status/stacks/stack_sample.h"
 
 namespace sluice::launch {
 namespace {
 
+using libdw::call;
 using Address = std::uint64_t;
 
-constexpr std::size_t kMostFramesRead = 256;
 constexpr std::size_t kMostFramesShown = 24;
 constexpr std::size_t kLongestName = 120;
-constexpr Duration kTimeToStop = std::chrono::milliseconds(500);
-
-void* libdw() {
-  static void* const library = dlopen("libdw.so.1", RTLD_NOW);
-  if (!library) throw std::runtime_error("its machine lacks libdw.so.1; install elfutils");
-  return library;
-}
-
-// The types are those of <elfutils/libdwfl.h>, with void for each handle.
-template <class Result, class... Arguments>
-Result call(const char* name, Arguments... arguments) {
-  void* const function = dlsym(libdw(), name);
-  if (!function) throw std::runtime_error("its machine's libdw is too old");
-  return reinterpret_cast<Result (*)(Arguments...)>(function)(arguments...);
-}
-
-struct Callbacks {
-  void* find_elf = dlsym(libdw(), "dwfl_linux_proc_find_elf");
-  int (*find_debuginfo)() = [] { return -1; };  // libdw's own might ask servers on the internet
-  void* section_address = nullptr;
-  char** debuginfo_path = nullptr;
-};
-
-// libdw would use SIGSTOP, which the agent sees and which could outlast this process.
-class Pause {
- public:
-  explicit Pause(pid_t thread) : thread_(thread) {
-    if (ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) != 0)
-      throw std::runtime_error(
-          fmt::format("ptrace: {}; is a debugger attached?", std::strerror(errno)));
-    ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
-    int status = 0;
-    for (const Time limit = os::now() + kTimeToStop;
-         waitpid(thread, &status, __WALL | WNOHANG) == 0;) {
-      // It is let go when this process ends.
-      if (os::now() > limit) throw std::runtime_error("it waits in the kernel, as for a disk");
-      std::this_thread::sleep_for(std::chrono::microseconds(100));
-    }
-    if (!WIFSTOPPED(status)) throw std::runtime_error("it has ended");
-    if (status >> 16 == 0) signal_ = WSTOPSIG(status);  // which was on its way to the thread
-  }
-  Pause(const Pause&) = delete;
-  ~Pause() { ptrace(PTRACE_DETACH, thread_, nullptr, signal_); }
-
- private:
-  pid_t thread_;
-  std::intptr_t signal_ = 0;
-};
-
-std::vector<Address> places_of(void* session, pid_t thread) {
-  using Places = std::vector<Address>;
-  int (*const on_frame)(void*, Places*) = [](void* frame, Places* places) {
-    Address place = 0;
-    bool is_running = false;
-    if (!call<bool>("dwfl_frame_pc", frame, &place, &is_running)) return 1;
-    places->push_back(is_running ? place : place - 1);  // the call, and not what follows it
-    return places->size() < kMostFramesRead ? 0 : 1;
-  };
-  Places places;
-  const Pause pause(thread);
-  call<int>("dwfl_linux_proc_attach", session, thread, /*assume_ptrace_stopped=*/true);
-  call<int>("dwfl_getthread_frames", session, thread, on_frame, &places);
-  if (places.empty()) throw std::runtime_error(call<const char*>("dwfl_errmsg", -1));
-  return places;
-}
 
 std::string function_at(void* module, Address place, const std::string& file) {
   const auto* const symbol = call<const char*>("dwfl_module_addrname", module, place);
@@ -116,15 +47,10 @@ std::string line_at(void* module, Address place) {
 }  // namespace
 
 std::vector<std::string> Unwinder::stack_of(pid_t process) {
-  static const Callbacks callbacks;
-  const std::unique_ptr<void, void (*)(void*)> session(
-      call<void*>("dwfl_begin", &callbacks), [](void* each) { call<void>("dwfl_end", each); });
-  if (!session || call<int>("dwfl_linux_proc_report", session.get(), process) != 0)
-    throw std::runtime_error("its memory map cannot be read");
-  call<int>("dwfl_report_end", session.get(), nullptr, nullptr);
-
+  const auto [session, places, is_whole] = sample_stack(process);
   std::vector<std::string> calls;
-  for (const Address place : places_of(session.get(), process)) {
+  bool has_main = false;
+  for (const Address place : places) {
     void* const module = call<void*>("dwfl_addrmodule", session.get(), place);
     Address base = 0;
     const char* const path = module ? call<const char*>("dwfl_module_info", module, nullptr, &base,
@@ -145,8 +71,11 @@ std::vector<std::string> Unwinder::stack_of(pid_t process) {
     if (is_mpi) calls.clear();
     calls.push_back(calls.empty() ? function.substr(function.starts_with("PMPI_") ? 1 : 0)
                                   : function + line);
-    if (function == "main") break;
+    has_main = function == "main";
+    if (has_main) break;
   }
+  // Of a thread that sleeps, the kernel hides the frame pointer, which some code needs.
+  if (!has_main && !is_whole) calls.emplace_back("...");
   if (calls.size() > kMostFramesShown) {
     calls.resize(kMostFramesShown);
     calls.back() = "...";

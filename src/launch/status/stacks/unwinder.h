@@ -1,5 +1,4 @@
-// Reads other processes' stacks with elfutils' libdw, which nearly every Linux system has. It is
-// looked up when it is needed, so Sluice builds and runs without it.
+// Names the calls on other processes' stacks.
 #pragma once
 
 #include <sys/types.h>
@@ -13,9 +12,8 @@ namespace sluice::launch {
 
 class Unwinder {
  public:
-  // The calls of the process's first thread, the innermost first, down from any MPI function. That
-  // thread is stopped for some milliseconds, by ptrace, and sees no signal. Throws
-  // std::runtime_error with a line for the user.
+  // The calls of the process's first thread, the innermost first, down from any MPI function.
+  // Throws std::runtime_error with a line for the user.
   std::vector<std::string> stack_of(pid_t process);
 
  private:
