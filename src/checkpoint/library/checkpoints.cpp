@@ -125,6 +125,7 @@ void Checkpoints::count(const Ballot& result) {
 const char* Checkpoints::begin() {
   get_ready();
   began_at_ = os::now();
+  complete_one_sided_operations();
   catch_signals();
   if (std::exchange(draft_, std::nullopt)) {
     check_mpi(MPI_Barrier(team_.comm()));  // all have stopped writing the abandoned one
@@ -139,6 +140,7 @@ const char* Checkpoints::begin() {
       make_folder(private_folder(job_.settings.local, job_.id) / job_.local.path().filename());
       make_folder(own.checkpoint);
       make_folder(own.contents());
+      draft_made_at_ = last_write_time(own.contents());
     });
     team_.do_together([&] {  // all have swept by now
       if (!job_.is_first_on_machine()) return;
@@ -220,7 +222,8 @@ void Checkpoints::refuse_unreceived_messages() {
     team_.say("on this MPI library, a commit cannot check that all messages have been received");
   if (count.value_or(0) == 0) return;
   refuse_mistake(fmt::format(
-      "{} of the program's messages have been sent and not received, and a restart would lose "
+      "{} of the program's messages have been sent and not received, or are in collectives that it "
+      "has not waited for, and a restart would lose "
       "them; receive them before you save, or set SLUICE_CHECKPOINT_RESENDS=1 if the program "
       "sends them again after a restore",
       *count));
@@ -232,7 +235,7 @@ std::vector<Entry> Checkpoints::accept_draft(const Piece& own) {
   std::string mistake;
   team_.do_together([&] {
     try {
-      draft = inspect_draft(own);
+      draft = inspect_draft(own, draft_made_at_);
     } catch (const Mistake& made) {
       mistake = made.what();
     }
@@ -290,11 +293,19 @@ bool Checkpoints::let_machines_go(Ballot result) {
   for (std::vector<NodeId> served;; result = votes_.hold(ballot())) {
     const std::vector<NodeId> leaving = leaving_machines(result);
     const bool is_last_one = is_last(result, leaving);
-    if (leaving == served || (is_last_one && sharing_)) return is_last_one;
+    if (leaving == served) return is_last_one;
+    // Either may be too slow for the notice, so the two go side by side.
+    const bool is_shared_too = is_last_one && sharing_;
+    if (is_shared_too && result.is_sharing == 0) start_sharing_newest();
     sweep();
     sweeper_.wait();
-    move_copies_off(job_, leaving);
-    if (is_last_one) return true;
+    if (const std::string trouble = move_copies_off(job_, leaving, !is_shared_too);
+        !trouble.empty() && !sharing_) {
+      throw Refusal(fmt::format("checkpoint {} will not outlast the machines that are leaving: {}",
+                                job_.ledger.newest.number, trouble));
+    } else if (is_last_one || !trouble.empty()) {
+      return true;
+    }
     served = leaving;
     if (team_.any(job_.desk && job_.desk->is_leaving && !job_.desk->is_drained))
       std::this_thread::sleep_for(began_at_ + kSignalSpread - os::now());
@@ -315,9 +326,11 @@ void Checkpoints::share(const Ballot& result, bool is_last) {
   trouble_of([&] { sharing_->note_first_commit(job_.ledger); });  // its copy will tell
   const bool is_awaited = is_last || job_.shares_every_commit();
   if (!is_awaited && result.is_sharing != 0) return;
-  finish_sharing();
-  if (sharing_->has(stamp)) return;
-  if (is_awaited || sharing_->is_turn_of(stamp)) sharing_->start(stamp);
+  if (sharing_->in_progress() != stamp) {
+    finish_sharing();
+    if (sharing_->has(stamp)) return;
+    if (is_awaited || sharing_->is_turn_of(stamp)) sharing_->start(stamp);
+  }
   if (!is_awaited) return;
   if (const std::string trouble = sharing_->finish(); !trouble.empty()) {
     throw Refusal(fmt::format(
@@ -335,11 +348,15 @@ void Checkpoints::finish_sharing() {
   sweep();
 }
 
-void Checkpoints::share_newest() {
+void Checkpoints::start_sharing_newest() {
   finish_sharing();
   const Stamp& newest = job_.ledger.newest;
   if (!sharing_ || !has_restored_ || !newest.is_checkpoint() || sharing_->has(newest)) return;
   sharing_->start(newest);
+}
+
+void Checkpoints::share_newest() {
+  start_sharing_newest();
   finish_sharing();
 }
 

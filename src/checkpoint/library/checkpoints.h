@@ -40,6 +40,7 @@ class Checkpoints {
   bool let_machines_go(Ballot result);
   void share(const Ballot& result, bool is_last);
   void finish_sharing();
+  void start_sharing_newest();
   void share_newest();
   void sweep();
   void end_commit();
@@ -70,6 +71,7 @@ class Checkpoints {
   Time interval_ends_at_ = kNever;
   Duration cost_{};
   std::uint64_t machines_bytes_ = 0;  // that its ranks wrote last time, and so will write again
+  std::filesystem::file_time_type draft_made_at_;
   std::uint64_t room_at_begin_ = 0;
   std::string restored_folder_;
   std::string drafts_folder_;

@@ -109,14 +109,12 @@ void copy_again_or_say(const Job& job, std::span<const RankId> holders) {
       job.ledger.newest.number, trouble));
 }
 
-void move_copies_off(const Job& job, std::span<const NodeId> leaving) {
+std::string move_copies_off(const Job& job, std::span<const NodeId> leaving, bool wants_two) {
   trouble_of([&] { job.local.remove_used_files(job.share()); });
   const Layout::Moves moves = job.layout.moves_off(leaving, job.holders);
-  if (const std::string trouble = copy_again(job, moves.only_copies); !trouble.empty()) {
-    throw Refusal(fmt::format("checkpoint {} will not outlast the machines that are leaving: {}",
-                              job.ledger.newest.number, trouble));
-  }
-  copy_again_or_say(job, moves.second_copies);
+  std::string trouble = copy_again(job, moves.only_copies);
+  if (trouble.empty() && wants_two) copy_again_or_say(job, moves.second_copies);
+  return trouble;
 }
 
 }  // namespace sluice::checkpoint

@@ -20,8 +20,8 @@ void fit_holders(Job& job, std::span<const std::uint64_t> sizes);
 std::string copy_again(const Job& job, std::span<const RankId> holders);
 void copy_again_or_say(const Job& job, std::span<const RankId> holders);
 
-// Gives every piece two copies on machines that stay, as far as there are such. It throws a Refusal
-// if some piece may have none.
-void move_copies_off(const Job& job, std::span<const NodeId> leaving);
+// Gives every piece a copy on a machine that stays, or two, as far as there are such. Returns why
+// some piece may have none.
+std::string move_copies_off(const Job& job, std::span<const NodeId> leaving, bool wants_two);
 
 }  // namespace sluice::checkpoint

@@ -2,33 +2,42 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
 #include <cstdio>
+#include <utility>
 
 namespace sluice::checkpoint {
 namespace {
 
-struct Caught {
-  struct sigaction programs {};
-  bool was_ever_handled = false;
-  std::atomic<bool> has_come = false;
-  std::atomic<bool> is_in_programs_handler = false;  // which may call the one that it has replaced
-};
+using Handler = void (*)(int, siginfo_t*, void*);
 
 // We only listen in on these, where the program has a handler.
 constexpr std::array kOtherStops{SIGUSR2, SIGINT, SIGHUP, SIGQUIT, SIGXCPU};
+constexpr std::size_t kMostActions = 32;
 
-std::array<Caught, NSIG> by_signal;
-Caught& sigusr1 = by_signal[SIGUSR1];
-Caught& sigterm = by_signal[SIGTERM];
+// Each action of the program's gets a handler of ours to itself, for good. So one that the program
+// has saved and put back, or calls from its next, still leads where it did.
+std::array<struct sigaction, kMostActions> programs_actions;
+std::size_t actions_known = 0;
+
+std::array<bool, NSIG> was_ever_handled;
+std::atomic<bool> has_sigusr1_come = false;
+std::atomic<bool> has_sigterm_come = false;
 std::atomic<bool> is_death_owed = false;
 std::atomic<bool> has_program_heard = false;
 std::atomic<pid_t> rank_process = 0;
 
 bool is_handler(const struct sigaction& action) {
   return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN;
+}
+
+struct sigaction action_for(int signal) {
+  struct sigaction action {};
+  sigaction(signal, nullptr, &action);
+  return action;
 }
 
 void raise_unhandled(int signal) {
@@ -40,36 +49,50 @@ void raise_unhandled(int signal) {
   raise(signal);
 }
 
+template <std::size_t kSlot>
 void on_signal(int signal, siginfo_t* info, void* context) {
-  Caught& caught = by_signal[signal];
-  const struct sigaction& programs = caught.programs;
-  if (programs.sa_handler == SIG_DFL) {
-    if (getpid() != rank_process)
-      raise_unhandled(signal);  // a forked child is none of our business
+  const struct sigaction& programs = programs_actions[kSlot];
+  if (programs.sa_handler == SIG_DFL && action_for(signal).sa_sigaction == on_signal<kSlot>) {
+    // A forked child is none of our business.
+    if (getpid() != rank_process) raise_unhandled(signal);
     if (signal == SIGTERM) is_death_owed = true;
   }
-  caught.has_come = true;
+  if (signal == SIGUSR1) has_sigusr1_come = true;
+  if (signal == SIGTERM) has_sigterm_come = true;
   if (!is_handler(programs)) return;
   has_program_heard = true;
-  if (caught.is_in_programs_handler.exchange(true)) return;
   (programs.sa_flags & SA_SIGINFO) != 0 ? programs.sa_sigaction(signal, info, context)
                                         : programs.sa_handler(signal);
-  caught.is_in_programs_handler = false;
+}
+
+constexpr auto kOurHandlers = []<std::size_t... kSlots>(std::index_sequence<kSlots...>) {
+  return std::array<Handler, kMostActions>{on_signal<kSlots>...};
+}
+(std::make_index_sequence<kMostActions>());
+
+// kMostActions if it is none of ours.
+std::size_t slot_of(const struct sigaction& action) {
+  return std::ranges::find(kOurHandlers, action.sa_sigaction) - kOurHandlers.begin();
 }
 
 void catch_signal(int signal) {
-  Caught& caught = by_signal[signal];
-  struct sigaction action {};
-  sigaction(signal, nullptr, &action);
-  if (action.sa_sigaction == on_signal) return;
-  caught.was_ever_handled |= is_handler(action);
+  struct sigaction action = action_for(signal);
+  if (slot_of(action) != kMostActions) return;
+  was_ever_handled[signal] |= is_handler(action);
   const bool asks_for_a_checkpoint = signal == SIGUSR1 || signal == SIGTERM;
   if (!asks_for_a_checkpoint && !is_handler(action)) return;
-  caught.programs = action;
+
+  std::size_t slot = 0;
+  while (slot < actions_known && programs_actions[slot].sa_handler != action.sa_handler) ++slot;
+  if (slot == kMostActions) {
+    has_program_heard = true;  // for all that we can tell
+    return;
+  }
+  if (slot == actions_known) programs_actions[actions_known++] = action;
   if (!is_handler(action)) action.sa_flags = SA_RESTART;
   if (asks_for_a_checkpoint) action.sa_flags &= ~SA_RESETHAND;
   action.sa_flags |= SA_SIGINFO;
-  action.sa_sigaction = on_signal;
+  action.sa_sigaction = kOurHandlers[slot];
   sigaction(signal, &action, nullptr);
 }
 
@@ -90,21 +113,20 @@ void catch_signals() {
 
 // SIGUSR1 stays caught: a request that comes too late must not kill a job that has finished.
 void release_signals() {
-  struct sigaction action {};
-  sigaction(SIGTERM, nullptr, &action);
-  if (action.sa_sigaction == on_signal) sigaction(SIGTERM, &sigterm.programs, nullptr);
+  if (const std::size_t slot = slot_of(action_for(SIGTERM)); slot != kMostActions)
+    sigaction(SIGTERM, &programs_actions[slot], nullptr);
 }
 
 bool can_program_hear(int signal) {
   sigset_t blocked;
   pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
-  return by_signal[signal].was_ever_handled || sigismember(&blocked, signal) == 1;
+  return was_ever_handled[signal] || sigismember(&blocked, signal) == 1;
 }
 
 bool has_program_heard_a_signal() { return has_program_heard; }
-bool has_had_sigusr1() { return sigusr1.has_come; }
-void forget_sigusr1() { sigusr1.has_come = false; }
-bool has_had_sigterm() { return sigterm.has_come; }
+bool has_had_sigusr1() { return has_sigusr1_come; }
+void forget_sigusr1() { has_sigusr1_come = false; }
+bool has_had_sigterm() { return has_sigterm_come; }
 bool owes_death() { return is_death_owed; }
 
 void die_of_sigterm() {

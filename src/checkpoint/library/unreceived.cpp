@@ -2,6 +2,7 @@
 
 #include <array>
 
+extern "C" [[gnu::weak, gnu::visibility("default")]] int MPII_Complete_one_sided();
 extern "C" [[gnu::weak, gnu::visibility("default")]] int MPII_Get_message_balance(std::int64_t*);
 
 namespace sluice::checkpoint {
@@ -16,6 +17,10 @@ bool runs_on_sluice() {
 }
 
 }  // namespace
+
+void complete_one_sided_operations() {
+  if (runs_on_sluice()) check_mpi(MPII_Complete_one_sided());
+}
 
 // No rank leaves the sum before all have read their balance. So every receive that is counted has
 // its send counted too, and the sum is 0 only if nothing is on its way.

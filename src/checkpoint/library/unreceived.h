@@ -8,7 +8,11 @@
 
 namespace sluice::checkpoint {
 
-// Collective. Nothing if the MPI library is not Sluice, and so does not count.
+// So that each rank's windows have all that was put there, by the time that it saves them.
+void complete_one_sided_operations();
+
+// With each rank's part of an unfinished collective as one. Collective. Nothing if the MPI library
+// is not Sluice, and so does not count.
 std::optional<std::int64_t> count_unreceived_messages(const Team& team);
 
 }  // namespace sluice::checkpoint

@@ -73,7 +73,7 @@ void try_to_write_beside(const Path& root) {
 
 }  // namespace
 
-Draft inspect_draft(const Piece& piece) {
+Draft inspect_draft(const Piece& piece, fs::file_time_type begun_at) {
   check_call(access(piece.contents().c_str(), X_OK), "read", piece.contents());
   const Path root = fs::canonical(piece.contents());
   Draft draft;
@@ -86,7 +86,8 @@ Draft inspect_draft(const Piece& piece) {
       expect_size_allowed(entry->size + 1, path);  // or the limit has cut it short
       struct stat status {};
       check_call(lstat(path.c_str(), &status), "read", path);
-      draft.room_taken += status.st_blocks * S_BLKSIZE / status.st_nlink;
+      if (fs::last_write_time(path) >= begun_at)
+        draft.room_taken += status.st_blocks * S_BLKSIZE / status.st_nlink;
     }
     draft.entries.push_back(std::move(*entry));
   }

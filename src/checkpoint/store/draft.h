@@ -12,12 +12,12 @@ struct Mistake : std::runtime_error {
 
 struct Draft {
   std::vector<Entry> entries;
-  std::uint64_t room_taken = 0;
+  std::uint64_t room_taken = 0;  // since it was begun; an older file has only been moved there
 };
 
 // Throws if the files cannot be saved, or may be incomplete. It rewrites links that would hold only
 // while the folder stays where it is.
-Draft inspect_draft(const Piece& piece);
+Draft inspect_draft(const Piece& piece, std::filesystem::file_time_type begun_at);
 
 // In bytes, for this user.
 std::uint64_t room_on_disk(const Path& folder);

@@ -7,6 +7,7 @@
 #include "mpi/objects/request/message_balance.h"
 #include "mpi/objects/request/request.h"
 #include "mpi/reductions/user_operator.h"
+#include "mpi/windows/service.h"
 
 namespace sluice::mpi {
 
@@ -51,12 +52,19 @@ void MPII_Errhandler_set_proxy(MPI_Errhandler handle, ErrorHandler::Proxy* proxy
   if (ErrorHandler* handler = ErrorHandler::find_created(handle)) handler->proxy = proxy;
 }
 
-// Not MPICH's, but for libsluice-checkpoint.
+// These two are not MPICH's, but for libsluice-checkpoint.
+int MPII_Complete_one_sided() {
+  return enter("sluice_checkpoint_begin", [&](const char* name) {
+    Call call(name);
+    await_all_windows(call);
+  });
+}
+
 int MPII_Get_message_balance(std::int64_t* balance) {
   return enter("sluice_checkpoint_commit", [&](const char* name) {
     Call call(name);
     Request::release_abandoned(call);
-    *balance = MessageBalance::count;
+    *balance = MessageBalance::count + Request::count_open_collectives(call);
   });
 }
 

@@ -12,6 +12,7 @@ using onesided::Operation;
 using onesided::Verdict;
 
 struct AccessRequest final : RequestTask {
+  bool is_collective() const override { return false; }
   // A task may become done only in advance(), or it could be freed while it is still queued.
   void advance() override { is_done = completion.loans == 0; }
   bool done() const override { return is_done; }

@@ -8,11 +8,14 @@ namespace sluice::mpi {
 
 using onesided::Origin;
 
+namespace {
+constinit WindowService* service = nullptr;  // its receives stay posted for good
+}
+
 WindowService::WindowService(Endpoint& endpoint)
     : origin(endpoint, {}, this), server(endpoint, {}, find_kernel, this) {}
 
 WindowService& WindowService::of(Call& call) {
-  static constinit WindowService* service = nullptr;  // its receives stay posted for good
   if (!service) {
     service = new WindowService(call.endpoint());
     call.start(*service);
@@ -48,6 +51,11 @@ void await(Call& call, const onesided::Account& account, RankId target,
   Origin& origin = WindowService::of(call).origin;
   const Origin::Mark mark = origin.send_all(account, target);
   call.wait([&] { return origin.has_reached(mark, milestone); });
+}
+
+void await_all_windows(Call& call) {
+  while (const onesided::Account* account = service ? service->origin.busy_account() : nullptr)
+    await(call, *account, kAnySource, Origin::Milestone::kDone);
 }
 
 }  // namespace sluice::mpi

@@ -32,5 +32,7 @@ onesided::Verdict ask(Call& call, onesided::Account& account, onesided::Operatio
 // Waits for the operations that have been issued so far. The target may be kAnySource.
 void await(Call& call, const onesided::Account& account, RankId target,
            onesided::Origin::Milestone milestone);
+// Until all of this rank's operations have taken effect, on every window.
+void await_all_windows(Call& call);
 
 }  // namespace sluice::mpi

@@ -48,6 +48,13 @@ class Messages(Scene, SaverTest):
                     UNRECEIVED if name.startswith("early") else "committed", outcome, name
                 )
 
+    def test_open_collectives_fail_a_commit_and_windows_are_saved_whole(self):
+        run = self.play("other-messages")
+        self.assertEqual((run.code, len(run.said)), (0, 5), run.err)
+        for name, outcome in run.said.items():
+            self.assertIn("collectives" if name.startswith("early") else "committed", outcome, name)
+        self.assertIn("saved 100000", run.lines())
+
     def test_a_job_whose_commits_are_all_refused_ends_early(self):
         run = self.play("late-collector 600", "--restarts", 2)
         self.assertEqual(run.code, 1, run.err)
@@ -84,6 +91,10 @@ class Files(Scene, SaverTest):
         run = self.play("filled-disk", under=self.on_small_disk("4m"))
         self.assertIn("No space left", run.said["cut-short"])
         self.assertEqual((run.code, run.said["first"], run.said["last"]), (0, *["committed"] * 2))
+
+    def test_a_file_that_was_only_moved_into_the_folder_has_filled_no_disk(self):
+        run = self.play("moved-file", ranks=1, nodes=1, under=self.on_small_disk("4m"))
+        self.assertEqual(run.said, {"moved": "committed"}, run.err)
 
     def test_a_copy_over_the_limit_on_files_fails_the_commit_and_kills_nobody(self):
         run = self.play("file-size-limit")
@@ -130,6 +141,11 @@ class Signals(Scene, SaverTest):
             self.assertIn("may have stopped early, so checkpoint 4 stays", run.err, name)
             self.assertIn("resumed after", self.play("look", name=name).lines(), name)
 
+    def test_the_programs_handlers_miss_none(self):
+        for name in "USR1", "USR2", "TERM", "INT":
+            run = self.play(f"own-handlers {int(getattr(signal, 'SIG' + name))}", name=name)
+            self.assertIn("heard 3", run.lines(), name)
+
 
 class Placement(Scene, SaverTest):
     def holders(self):
@@ -165,16 +181,28 @@ class Placement(Scene, SaverTest):
         self.assertEqual(staying, dict.fromkeys(range(4), {1, 3}))
         run.process.wait()
 
-    def test_a_last_commit_moves_no_copies_if_it_has_a_shared_folder(self):
+    def test_a_last_commit_with_a_shared_folder_moves_only_what_would_have_no_copy(self):
         run = self.saver(
             "--grace", 600, "--restarts", 1, UNTIL="never", EVERY=0, interval=600, shared="far"
         )
         self.wait_for("running")
         self.give_notice(0, 2, 3)
         self.wait_for("committed")
-        self.assertEqual(self.holders(), {rank: {rank, (rank + 2) % 4} for rank in range(4)})
+        self.assertEqual(self.holders(), {0: {0, 1, 2}, 1: {1, 3}, 2: {0, 1, 2}, 3: {1, 3}})
         self.assertEqual(len(self.stored("*/*.manifest", "far")), 4)
         run.process.wait()
+
+    def test_a_last_commit_whose_copies_cannot_be_moved_is_still_shared(self):
+        run = self.start_command(
+            *self.on_small_disk("9m"),
+            *(SLUICE, "run", "-n", 4, "--local-nodes", 4, "--grace", 600, "--restarts", 1, SAVER),
+            env=self.variables(UNTIL="never", EVERY=0, interval=600, shared="far", BYTES=1 << 20),
+        )
+        self.wait_for("running")
+        self.give_notice(0, 2, 3)
+        run.process.wait()
+        self.assertEqual((len(self.events("committed")), self.events("failed")), (4, []), run.err)
+        self.assertEqual(len(self.stored("*/*.manifest", "far")), 4)
 
 
 class SharedFolder(Scene, SaverTest):

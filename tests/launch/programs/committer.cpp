@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <csetjmp>
 #include <csignal>
 #include <cstring>
 #include <filesystem>
@@ -132,6 +133,35 @@ void messages() {
   MPI_Buffer_detach(&address, &size);
 }
 
+// Results that travel in other ways.
+void other_messages() {
+  int one = 1;
+  int sum = 0;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Ireduce(&one, &sum, 1, MPI_INT, MPI_SUM, 0, MPI_COMM_WORLD, &request);
+  commit("early nonblocking");
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  MPI_Reduce_init(&one, &sum, 1, MPI_INT, MPI_SUM, 0, MPI_COMM_WORLD, MPI_INFO_NULL, &request);
+  commit("late nonblocking");
+  MPI_Start(&request);
+  commit("early persistent");
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  commit("late persistent");
+  MPI_Request_free(&request);
+
+  // The first leaves at once, and the others wait in a batch.
+  MPI_Win window = MPI_WIN_NULL;
+  sum = 0;
+  MPI_Win_create(&sum, sizeof sum, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+  MPI_Win_fence(0, window);
+  if (rank == 0) usleep(100'000);
+  for (int more = 0; rank == 1 && more < 100'000; ++more)
+    MPI_Accumulate(&one, 1, MPI_INT, 0, 0, 1, MPI_INT, MPI_SUM, window);
+  commit("late window", [&](const fs::path&) { say("saved " + std::to_string(sum)); });
+  MPI_Win_fence(0, window);
+  MPI_Win_free(&window);
+}
+
 // The manual's loop, with a collector that is always a step behind.
 void late_collector() {
   const int steps = std::stoi(detail);
@@ -177,6 +207,36 @@ void filled_disk() {
   commit("last");
 }
 
+void moved_file() {
+  const std::string scratch = "local/scratch" + std::to_string(rank);
+  if (rank == 0) std::ofstream(scratch) << std::string(3 << 20, 's');
+  usleep(50'000);  // a tick of the files' clock
+  commit("moved", [&](const fs::path& folder) { fs::rename(scratch, folder / "field"); });
+}
+
+// One handler is replaced for a while, and then leaves by a jump.
+void own_handlers() {
+  static sigjmp_buf way_back;
+  static volatile int heard = 0;
+  const int number = std::stoi(detail);
+  std::signal(number, [](int) { siglongjmp(way_back, 1); });
+  commit("first");
+  struct sigaction before {};
+  struct sigaction meanwhile {};
+  meanwhile.sa_handler = [](int) {};
+  sigaction(number, &meanwhile, &before);
+  commit("second");
+  sigaction(number, &before, nullptr);
+  for (volatile int time = 0; time < 3; time = time + 1) {
+    if (sigsetjmp(way_back, 1) == 0) {
+      raise(number);
+    } else {
+      heard = heard + 1;
+    }
+  }
+  say("heard " + std::to_string(heard));
+}
+
 void file_size_limit() {
   const rlimit limit{1'000'000, 1'000'000};
   setrlimit(RLIMIT_FSIZE, &limit);
@@ -208,6 +268,9 @@ void hang() {
 
 const std::map<std::string, std::function<void()>> kScenes{
     {"messages", messages},
+    {"other-messages", other_messages},
+    {"moved-file", moved_file},
+    {"own-handlers", own_handlers},
     {"late-collector", late_collector},
     {"links", links},
     {"filled-disk", filled_disk},

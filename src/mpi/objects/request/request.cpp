@@ -175,6 +175,13 @@ std::optional<GeneralizedRequest> Request::complete_generalized(Call& /*call*/,
 
 void Request::release_abandoned(Call& /*call*/) { pool().sweep(); }
 
+int Request::count_open_collectives(Call& /*call*/) {
+  return std::ranges::count_if(by_index, [](const Request* each) {
+    const auto* task = std::get_if<OwnedTask>(&each->work);
+    return task && (*task)->is_collective() && each->is_active && !each->was_seen_done;
+  });
+}
+
 void Request::wait_for_all_on(Call& call, const Communicator& communicator) {
   std::size_t index = 0;
   call.wait([&] {

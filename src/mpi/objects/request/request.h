@@ -61,6 +61,8 @@ struct Request {
   void release(Call& call);
   // Frees those that were released while pending, and are done by now.
   static void release_abandoned(Call& call);
+  // Nonblocking and persistent ones whose end the program has not seen.
+  static int count_open_collectives(Call& call);
   // Waits until the communicator's requests are done, whether or not they have been freed.
   static void wait_for_all_on(Call& call, const Communicator& communicator);
 

@@ -12,6 +12,7 @@ namespace sluice::mpi {
 // datatype that it uses.
 class RequestTask : public Task {
  public:
+  virtual bool is_collective() const { return true; }
   // Called once it is done. It may fail(), and the call that completes the request reports that.
   virtual void check_result() const {}
   // Called by MPI_Start, if the request is persistent, before the task is advanced again.
