@@ -18,7 +18,7 @@ bool is_within(const Path& path, const Path& folder) {
   return (path / "").native().starts_with((folder / "").native());
 }
 
-// The folder has another path on a spare, and nothing else of the job's folder goes with it.
+// The folder has another path on a spare, and nothing else of this machine's goes with it.
 void make_link_movable(const Path& root, Entry& link) {
   const Path target = link.target;
   const Path from_root = (Path(link.path).parent_path() / target).lexically_normal();
@@ -32,7 +32,7 @@ void make_link_movable(const Path& root, Entry& link) {
   const Path jobs_folder = root.parent_path().parent_path().parent_path();
   if (is_within(place.lexically_normal(), root)) {
     link.target = place.lexically_normal().lexically_relative(path.parent_path());
-  } else if (is_within(place.lexically_normal(), jobs_folder)) {
+  } else if (is_within(place.lexically_normal(), jobs_folder.parent_path()) || is_within(place.lexically_normal(), "/dev/shm")) {
     throw Mistake(
         fmt::format("the link {} leads to {}, which will not be there at a restore; "
                     "write that file into the rank's own folder",

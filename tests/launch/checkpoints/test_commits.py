@@ -79,7 +79,7 @@ class Files(Scene, SaverTest):
         (self.directory / "local").symlink_to("disk")
         run = self.play("links", UNFINISHED=1)
         self.assertEqual(run.said["good"], "committed")
-        for name in "older", "other's":
+        for name in "older", "scratch", "other's":
             self.assertIn("will not be there at a restore", run.said[name])
         (self.directory / "moved").mkdir()
         (self.directory / "disk").rename(self.directory / "moved/disk")

@@ -192,6 +192,7 @@ void links() {
     restored = folder;
   });
   commit("older", [](const fs::path& at) { fs::create_symlink(restored / "state", at / "old"); });
+  commit("scratch", [](const fs::path& at) { fs::create_symlink("/dev/shm/x", at / "x"); });
   commit("other's", [](const fs::path& at) { fs::create_symlink("../rank-9/x", at / "x"); });
 }
 

@@ -79,7 +79,7 @@ class Origin {
   bool has_reached(const Mark& mark, Milestone milestone) const;
 
   // One with an operation that has not been answered, if there is any.
-  const Account* busy_account() { return in_use_.empty() ? nullptr : in_use_.front().account; }
+  const Account* busy_account() { return in_use_.empty() ? nullptr : in_use_.front()->account; }
 
   // Handles the replies. True if there were any. Throws ProtocolViolation.
   bool advance();
