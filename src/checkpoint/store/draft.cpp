@@ -32,7 +32,8 @@ void make_link_movable(const Path& root, Entry& link) {
   const Path jobs_folder = root.parent_path().parent_path().parent_path();
   if (is_within(place.lexically_normal(), root)) {
     link.target = place.lexically_normal().lexically_relative(path.parent_path());
-  } else if (is_within(place.lexically_normal(), jobs_folder.parent_path()) || is_within(place.lexically_normal(), "/dev/shm")) {
+  } else if (is_within(place.lexically_normal(), jobs_folder.parent_path()) ||
+             is_within(place.lexically_normal(), "/dev/shm")) {
     throw Mistake(
         fmt::format("the link {} leads to {}, which will not be there at a restore; "
                     "write that file into the rank's own folder",
