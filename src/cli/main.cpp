@@ -31,6 +31,7 @@ Usage: sluice COMMAND [ARG...]
   status      Show what a running job is doing, and waiting for
   drain       Move a running job off one of its hosts, as in: sluice drain node17
   stop        End a running job, from any of its machines
+  finished    Remove a finished job's checkpoints here, after another launcher ran it
   report      Sum up what sluice run --report wrote, or draw it with --html
   check       Check and time the path of large messages between two machines
   --libdir    Print the folder for LD_LIBRARY_PATH, to run under another launcher
@@ -72,6 +73,8 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
     drain_host({arguments.begin() + 1, arguments.end()});
   } else if (command == "stop") {
     stop_job({arguments.begin() + 1, arguments.end()});
+  } else if (command == "finished") {
+    declare_finished({arguments.begin() + 1, arguments.end()});
   } else if (command == "report") {
     show_report({arguments.begin() + 1, arguments.end()});
   } else if (command == "check") {

@@ -10,11 +10,12 @@
 
 namespace sluice::cli {
 
-// `sluice status`, `drain`, `stop` and `report`, given the arguments that follow those words. All
-// throw LaunchError.
+// `sluice status`, `drain`, `stop`, `finished` and `report`, given the arguments that follow those
+// words. All throw LaunchError.
 void show_status(const std::vector<std::string>& arguments);
 void drain_host(const std::vector<std::string>& arguments);
 void stop_job(const std::vector<std::string>& arguments);
+void declare_finished(const std::vector<std::string>& arguments);
 void show_report(const std::vector<std::string>& arguments);
 
 // A variable from a file of settings may end in that file's line end.

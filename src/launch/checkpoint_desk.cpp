@@ -1,10 +1,12 @@
 #include "launch/checkpoint_desk.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <csignal>
 
 #include "checkpoint/store/desk.h"
+#include "os/kept_descriptor.h"
 #include "os/mapping.h"
 
 namespace sluice::launch {
@@ -13,12 +15,15 @@ namespace {
 using checkpoint::Desk;
 
 Desk* desk = nullptr;
-int segment = -1;
+int descriptor = -1;
 
 }  // namespace
 
 void open_checkpoint_desk(std::int32_t position) try {
-  static const os::Mapping page = os::Mapping::new_segment(sizeof(Desk), segment);
+  static const os::KeptDescriptor file(os::create_shared_memory(sizeof(Desk), "sluice-desk"));
+  static const os::Mapping page = os::Mapping::shared(file.number());
+  descriptor = file.number();
+  fcntl(descriptor, F_SETFD, 0);  // the ranks inherit it, even into a container
   desk = new (page.bytes().data()) Desk{.position = position};
 } catch (const std::system_error&) {
   // Most jobs need none, and the library refuses what it cannot do without.
@@ -34,7 +39,7 @@ std::string seat_at_checkpoint_desk(const RunOptions& options, Time time_limit_a
     desk->is_stopping = desk->has_rank_had_sigterm = false;
     desk->work = Desk::Work::kUnfinished;
   }
-  return fmt::format("{}={}", checkpoint::kDeskVariable, desk ? segment : -1);
+  return fmt::format("{}={}", kDeskVariable, descriptor);
 }
 
 void post_leaving() {
@@ -42,7 +47,7 @@ void post_leaving() {
 }
 
 void post_drained() {
-  if (desk) desk->is_drained = true;
+  if (desk && !desk->is_drained.exchange(true)) desk->mark_shelf_as_left();
   post_leaving();
 }
 

@@ -131,8 +131,8 @@ void keep_freed_memory() {
   mallopt(M_MMAP_THRESHOLD, 1 << 20);  // it no longer adapts once the other is set
 }
 
-FileDescriptor create_shared_memory(std::size_t bytes) {
-  FileDescriptor memory(checked(memfd_create("sluice", MFD_CLOEXEC), "creating shared memory"));
+FileDescriptor create_shared_memory(std::size_t bytes, const char* label) {
+  FileDescriptor memory(checked(memfd_create(label, MFD_CLOEXEC), "creating shared memory"));
   checked(fchmod(memory.get(), S_IRUSR | S_IWUSR), "protecting shared memory");
   rlimit file_size{};
   getrlimit(RLIMIT_FSIZE, &file_size);

@@ -43,8 +43,8 @@ void* map_again_for_good(const void* word);
 
 // Zeroed memory with no name: other users cannot reach it, and it goes when the last process that
 // has it does.
-FileDescriptor create_shared_memory(std::size_t bytes);
-// Whether this process holds a descriptor that create_shared_memory() has made.
+FileDescriptor create_shared_memory(std::size_t bytes, const char* label = "sluice");
+// Whether this process holds a descriptor that create_shared_memory() has made, with that label.
 bool has_inherited_shared_memory();
 
 // Lets this process's heap keep up to 16 MiB that it has freed. Its peak stays the same, and a

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "base/desk_variable.h"
 #include "os/agent_bell.h"
 #include "os/ancestors.h"
 #include "os/clock.h"
@@ -37,6 +38,8 @@ os::FileDescriptor inherited(const char* variable) {
 Admission admission_by_sluice_run() {
   Admission admission{number_in(shm::kRankVariable), inherited(shm::kSegmentVariable),
                       inherited(shm::kAgentBellVariable)};
+  if (const int desk = pmi::number_in(kDeskVariable).value_or(-1); os::is_marked_as_ours(desk))
+    fcntl(desk, F_SETFD, FD_CLOEXEC);
   if (const char* order = std::getenv(pmi::kRankOrderVariable)) {
     char* mapping = nullptr;
     const auto ranks = static_cast<int>(std::strtol(order, &mapping, 10));

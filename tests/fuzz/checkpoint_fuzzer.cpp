@@ -26,6 +26,7 @@ std::string manifest_from(std::string_view lines) {
   while (!lines.empty()) {
     const std::string_view line = lines.substr(0, lines.find('\n', 1));
     lines.remove_prefix(std::min(lines.size(), line.size() + 1));
+    if ((line[0] & 4) != 0) manifest.inputs.push_back({std::string(line), lines.size()});
     const auto kind = static_cast<Entry::Kind>(line[0] & 3);
     manifest.entries.push_back({.kind = kind,
                                 .path = std::string(line.substr(1)),
@@ -58,6 +59,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (const auto stamp = stamp_named(input)) SLUICE_CHECK(name_of(*stamp) == input);
   if (const auto piece = piece_named(input)) SLUICE_CHECK(piece->rank >= 0);
   epoch_of_ledger_named(input);
+  if (const auto mark = mark_named("left", input)) SLUICE_CHECK(name_of("left", *mark) == input);
+  mark_named("finished", input);
 
   const std::string record = size % 3 == 0   ? input
                              : size % 3 == 1 ? sealed("SLUICECP" + input)
@@ -67,6 +70,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const Manifest manifest = decode_manifest(record);
     SLUICE_CHECK(encode(manifest) == record);
     check_paths(manifest);
+    differences(manifest.inputs, manifest.inputs);
   });
   return 0;
 }

@@ -251,7 +251,7 @@ std::vector<Entry> Checkpoints::accept_draft(const Piece& own) {
 
 void Checkpoints::make_whole(const Stamp& stamp) {
   const Piece own = job_.own_piece(stamp);
-  Manifest manifest{stamp, team_.rank(), team_.size(), {}, accept_draft(own)};
+  Manifest manifest{stamp, team_.rank(), team_.size(), {}, accept_draft(own), job_.inputs.record()};
   const std::vector<std::uint64_t> sizes = team_.gather_one(manifest.bytes());
   fit_holders(job_, sizes);
   team_.do_together([&] {
@@ -410,7 +410,7 @@ void Checkpoints::on_finalize() {
       was_signalled || result.is_stopping != 0 || result.is_leaving != 0 || !has_restored_;
   release_signals();
   if (is_unfinished) return;
-  team_.any(variable(kDeskVariable).empty()) ? await_exits() : leave_end_to_launcher();
+  job_.is_under_sluice_run ? leave_end_to_launcher() : leave_end_to_user();
 }
 
 // The launcher also knows of those signals that the program takes by sigwait().
@@ -433,36 +433,31 @@ void Checkpoints::leave_end_to_launcher() const {
   desk->work = Desk::Work::kFinished;
 }
 
-// One rank may yet exit with an error, which the others never learn. So the files stay, unless all
-// that tell of it are on one machine, or the shared folder has them.
-void Checkpoints::await_exits() {
+// Any rank may yet exit with an error, which the others never learn.
+void Checkpoints::leave_end_to_user() const {
   const Stamp& newest = job_.ledger.newest;
-  const bool is_shared = sharing_ && sharing_->has(newest);
-  const Shelf& place = awaits_our_exit_.emplace(is_shared ? folder_of(job_.settings.shared, job_.id)
-                                                          : job_.local.path().parent_path());
-  if (!newest.is_checkpoint()) return;
-  if (team_.any(!trouble_of([&] { place.await_exit_of(team_.rank()); }).empty()))
-    return awaits_our_exit_.reset();
-  if (job_.is_first_on_machine()) trouble_of([&] { place.mark_as_finished(newest.lineage); });
-  if (is_shared || job_.machines() == 1) return;
+  if (!newest.is_checkpoint()) {
+    if (job_.is_first_on_machine()) trouble_of([&] { job_.local.remove_finished(newest.lineage); });
+    return;
+  }
   team_.say(
-      fmt::format("only `sluice run` can tell that a job has succeeded, so its checkpoint "
-                  "stays in {} until you remove it or run the job again",
-                  place.path().native()));
+      fmt::format("only `sluice run` can tell that a job has succeeded, so checkpoint {} stays; "
+                  "once it has, run `sluice finished {}` on each of its machines",
+                  newest.number, job_.local.path().parent_path().native()));
 }
 
-void Checkpoints::on_successful_exit() const {
-  if (!awaits_our_exit_) return;
-  trouble_of([&] {
-    const Stamp& newest = job_.ledger.newest;
-    awaits_our_exit_->note_exit_of(team_.rank());
-    if (!newest.is_checkpoint() || (sharing_ && sharing_->has(newest))) {
-      if (job_.is_first_on_machine()) job_.local.remove();
-    } else if (job_.machines() == 1 && !awaits_our_exit_->awaits_an_exit()) {
-      awaits_our_exit_->withdraw_mark(newest.lineage);
-      job_.local.remove();
-    }
-  });
+// Most programs write their result after their last commit, and a rerun must not take it for an
+// input that has changed.
+void Checkpoints::on_exit() {
+  if (!has_restored_ || !job_.ledger.newest.is_checkpoint()) return;
+  for (const std::uint64_t key : job_.inputs.find_new_outputs()) {
+    const Mark mark{job_.ledger.newest.lineage, key};
+    trouble_of([&] { job_.local.put(MarkKind::kOutput, mark); });
+    trouble_of([&] {
+      if (sharing_)
+        sharing_->reach([mark](const Shelf& there) { there.put(MarkKind::kOutput, mark); });
+    });
+  }
 }
 
 }  // namespace sluice::checkpoint

@@ -16,7 +16,7 @@ class Checkpoints {
   void commit();
 
   void on_finalize();
-  void on_successful_exit() const;
+  void on_exit();
 
  private:
   // What the job has been told, as far as a commit has answered it.
@@ -46,7 +46,7 @@ class Checkpoints {
   void end_commit();
   bool may_be_stopping_early() const;
   void leave_end_to_launcher() const;
-  void await_exits();
+  void leave_end_to_user() const;
 
   Job job_;
   const Team& team_;
@@ -61,7 +61,6 @@ class Checkpoints {
   bool is_due_ = false;
   bool must_die_ = false;
   Mistakes mistakes_;
-  std::optional<Shelf> awaits_our_exit_;
   bool has_warned_of_one_machine_ = false;
   bool has_warned_of_messages_ = false;
   Notices answered_;

@@ -1,20 +1,54 @@
 #include "checkpoint/library/job.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <map>
 
+#include "checkpoint/rules/choice.h"
+#include "checkpoint/store/chore.h"
+#include "os/kept_descriptor.h"
+#include "os/mapping.h"
+
 namespace sluice::checkpoint {
 namespace {
 
-std::optional<os::Mapping> map_desk() try {
-  os::Mapping page = os::Mapping::segment(number_in(variable(kDeskVariable)).value_or(-1));
-  const bool is_desk = page.bytes().size() >= sizeof(Desk) &&
-                       reinterpret_cast<Desk*>(page.bytes().data())->layout == Desk::kThisLayout;
-  return is_desk ? std::optional(std::move(page)) : std::nullopt;
-} catch (const std::system_error&) {
-  return std::nullopt;
+int desks_descriptor = -1;
+Desk* inherited_desk = nullptr;
+
+// Before the program can close descriptors that it did not open.
+[[gnu::constructor]] void map_desk() {
+  trouble_of([] {
+    desks_descriptor = static_cast<int>(number_in(variable(kDeskVariable)).value_or(-1));
+    if (!os::is_marked_as_ours(desks_descriptor)) return;
+    static const auto* const page = new os::Mapping(os::Mapping::shared(desks_descriptor));
+    auto* const desk = reinterpret_cast<Desk*>(page->bytes().data());
+    if (page->bytes().size() >= sizeof(Desk) && desk->layout == Desk::kThisLayout)
+      inherited_desk = desk;
+  });
+}
+
+// See kDeskVariable. Another MPI library knows nothing of that.
+Desk* own_desk() {
+  const bool is_unclaimed =
+      os::is_marked_as_ours(desks_descriptor) && fcntl(desks_descriptor, F_GETFD) == 0;
+  return is_unclaimed && variable("SLUICE_LIBRARY") != "system" ? nullptr : inherited_desk;
+}
+
+// Whether a run of this job has left a checkpoint there, or one of format 1 may have.
+bool has_checkpoint_of(std::uint64_t job, const Path& folder) {
+  std::vector<Path> shelves = shelves_beside(folder / "");
+  shelves.push_back(folder);
+  const std::vector<Mark> finished = Shelf(folder).awaits_an_exit()
+                                         ? std::vector<Mark>{}
+                                         : Shelf(folder).marks(MarkKind::kFinished);
+  return std::ranges::any_of(shelves, [&](const Path& shelf) {
+    return std::ranges::any_of(Shelf(shelf).ledgers().readable, [&](const Ledger& each) {
+      return each.newest.is_checkpoint() && (each.job == job || each.job == 0) &&
+             !has_finished(each.newest.lineage, each.epoch, finished);
+    });
+  });
 }
 
 }  // namespace
@@ -27,14 +61,17 @@ void refuse_second_run(const Shelf& locked) {
 }
 
 Job::Job(const Team& team)
-    : desks_page_(map_desk()),
-      first_on_machine_(team.first_rank_on_this_machine()),
+    : first_on_machine_(team.first_rank_on_this_machine()),
       team(team),
-      desk(desks_page_ ? reinterpret_cast<Desk*>(desks_page_->bytes().data()) : nullptr),
+      desk(own_desk()),
+      is_under_sluice_run(team.any(desk != nullptr)),
       settings(Settings::read(team)),
+      identity(Identity::find(team, is_under_sluice_run, is_first_on_machine())),
       layout(find_layout()),
       id(agree_on_job()),
-      local(open_own_shelf()) {}
+      seat{.number = team.broadcast(draw_number())},
+      local(open_own_shelf()),
+      inputs(team, identity, is_under_sluice_run) {}
 
 Layout Job::find_layout() const {
   struct Member {
@@ -62,24 +99,51 @@ std::uint64_t Job::agree_on_job() const {
   std::vector<std::uint64_t> remembered;
   if (is_first_on_machine() && desk && desk->job != 0) remembered.push_back(desk->job);
   remembered = team.gather(remembered);
-  const std::uint64_t job = remembered.empty() ? settings.job : remembered.front();
+  if (remembered.empty())
+    remembered.push_back(has_folder_of_format_1() ? identity.job_in_format_1 : identity.job);
+  const std::uint64_t job = remembered.front();
   if (is_first_on_machine() && desk) desk->job = job;
   return job;
 }
 
+bool Job::has_folder_of_format_1() const {
+  if (identity.job == identity.job_in_format_1) return false;
+  bool has_it = false;
+  const auto look_in = [&](const Path& parent) {
+    const Path folder = folder_of(parent, identity.job_in_format_1);
+    trouble_of([&] {  // the restore tells of a folder that is out of order
+      has_it |= Chore(parent, patience_for(team.size())).run([folder, job = identity.job] {
+        return has_checkpoint_of(job, folder);
+      });
+    });
+  };
+  if (is_first_on_machine()) look_in(settings.local);
+  if (team.rank() == 0 && !settings.shared.empty()) look_in(settings.shared);
+  return team.any(has_it);
+}
+
 Shelf Job::open_own_shelf() const {
-  Shelf shelf("");
+  Shelf shelf(
+      shelf_of_machine(folder_of(settings.local, id), layout.machines()[machine()].position),
+      Sync::kYes);
   team.do_together([&] {
-    shelf = Shelf(
-        shelf_of_machine(private_folder(settings.local, id), layout.machines()[machine()].position),
-        Sync::kYes);
     if (std::max(shelf.path().native().size(), folder_of(settings.shared, id).native().size()) >=
         sizeof(Desk::shelf))
       throw std::runtime_error("SLUICE_CHECKPOINT_LOCAL or SLUICE_CHECKPOINT_SHARED is too long");
     if (!is_first_on_machine()) return;
+    private_folder(settings.local, id);
     make_folder(shelf.path());
     if (!shelf.lock()) refuse_second_run(shelf);
+    shelf.remove_marks(MarkKind::kSeat, [](const Mark&) { return true; });
+    shelf.put(MarkKind::kSeat, seat);
     if (desk) shelf.path().native().copy(desk->shelf.data(), desk->shelf.size() - 1);
+  });
+  team.do_together([&] {  // a restore looks only where the first rank does
+    if (shelf.has(MarkKind::kSeat, seat)) return;
+    throw std::runtime_error(
+        fmt::format("{} is not the folder of rank {}, which is on the same machine; give all ranks "
+                    "of a machine the same SLUICE_CHECKPOINT_LOCAL",
+                    settings.local.native(), first_on_machine_));
   });
   return shelf;
 }

@@ -1,11 +1,11 @@
 // Who the ranks are, where they keep their checkpoints, and which is the newest.
 #pragma once
 
+#include "checkpoint/library/input_watch.h"
 #include "checkpoint/library/settings.h"
 #include "checkpoint/rules/placement.h"
 #include "checkpoint/store/desk.h"
 #include "checkpoint/store/shelf.h"
-#include "os/mapping.h"
 
 namespace sluice::checkpoint {
 
@@ -32,18 +32,22 @@ class Job {
  private:
   Layout find_layout() const;
   std::uint64_t agree_on_job() const;
+  bool has_folder_of_format_1() const;
   Shelf open_own_shelf() const;
 
-  const std::optional<os::Mapping> desks_page_;
   const RankId first_on_machine_;
 
  public:
   const Team& team;
   Desk* const desk;  // null under another launcher
+  const bool is_under_sluice_run;
   const Settings settings;
+  const Identity identity;
   const Layout layout;
   const std::uint64_t id;
+  const Mark seat;  // it is in the shelves of all this attempt's machines
   const Shelf local;
+  InputWatch inputs;
   Ledger ledger;
   std::vector<RankId> holders;  // see copies.h
 };

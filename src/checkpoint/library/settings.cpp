@@ -1,49 +1,35 @@
 #include "checkpoint/library/settings.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/random.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/quantity.h"
 #include "checkpoint/store/checksum.h"
-#include "checkpoint/store/desk.h"
-#include "checkpoint/store/shelf.h"
+#include "checkpoint/store/format.h"
 #include "os/host_name.h"
 
 namespace sluice::checkpoint {
 namespace {
 
-std::string own_command() {
-  const Path path = "/proc/self/cmdline";
-  std::string words(256 * kKiB, '\0');
-  words.resize(
-      read_fully(open_file(path, O_RDONLY).get(), std::as_writable_bytes(std::span(words)), path));
-  return words;
+// Slurm names the switches above a node, and then the node, whose name may have dots too.
+std::string slurms_switches() {
+  const std::string path = variable("SLURM_TOPOLOGY_ADDR");
+  const std::string pattern = variable("SLURM_TOPOLOGY_ADDR_PATTERN");
+  const std::string node = variable("SLURMD_NODENAME");
+  if (!node.empty() && ("." + path).ends_with("." + node))
+    return path.substr(0, path.size() - node.size());
+  std::size_t end = 0;
+  for (auto left = std::ranges::count(pattern.empty() ? path : pattern, '.'); left > 0; --left)
+    end = path.find('.', end) + 1;
+  return path.substr(0, end);
 }
 
-// A wrapper may turn one command into many, so the program's own counts as well as the launcher's.
-std::uint64_t identify_job() {
-  if (const std::string name = variable("SLUICE_CHECKPOINT_NAME"); !name.empty())
-    return digest_of(name)[0];
-  std::string words = own_command() + std::filesystem::current_path().native();
-  const std::string launch = variable(kLaunchVariable);
-  words += launch.substr(0, launch.find(':'));
-  for (const char* name : {"SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "LSB_JOBINDEX"})
-    (words += '\0') += variable(name);
-  const Path program = own_command().c_str();
-  const std::uint64_t kin =
-      digest_of((std::filesystem::current_path() / program.filename()).native())[0];
-  return (kin & kKinBits) | (digest_of(words)[0] & ~kKinBits);
-}
-
-// Slurm names the switches above a node, and then the node.
 std::uint64_t own_rack() {
   std::string rack = variable("SLUICE_CHECKPOINT_RACK");
-  if (const std::string path = variable("SLURM_TOPOLOGY_ADDR");
-      rack.empty() && path.find('.') != std::string::npos)
-    rack = path.substr(0, path.rfind('.'));
+  if (rack.empty()) rack = slurms_switches();
   return digest_of(rack.empty() ? os::host_name() : rack)[0];
 }
 
@@ -90,14 +76,8 @@ Settings Settings::read(const Team& team) {
     if (team.rank() != 0) return;
     if (const Path shared = variable("SLUICE_CHECKPOINT_SHARED"); !shared.empty())
       settings.shared = absolute(shared);
-    settings.job = identify_job();
   });
   settings.shared = team.broadcast(settings.shared.native());
-  settings.job = team.broadcast(settings.job);
-  settings.is_named = team.broadcast(std::uint64_t{variable("SLUICE_CHECKPOINT_NAME").size()}) != 0;
-  const std::string launch = variable(kLaunchVariable);
-  settings.run =
-      team.broadcast(number_in(launch.substr(launch.find(':') + 1)).value_or(draw_number()));
   settings.share_every = parse_setting(team, "SLUICE_CHECKPOINT_SHARE_EVERY", "a number from 0",
                                        number_from(0, INT32_MAX))
                              .value_or(settings.share_every);
@@ -107,7 +87,11 @@ Settings Settings::read(const Team& team) {
       parse_setting(team, "SLUICE_CHECKPOINT_RESENDS", "0 or 1", number_from(0, 1)) == 1;
   const auto fresh = parse_setting(team, "SLUICE_CHECKPOINT_FRESH", "0 or 1", number_from(0, 1));
   settings.wants_fresh_start = fresh == 1;
-  settings.wants_to_resume = fresh == 0 || settings.is_named;
+  settings.wants_to_resume =
+      fresh == 0 || !team.broadcast(variable("SLUICE_CHECKPOINT_NAME")).empty();
+  settings.insists_on =
+      parse_setting(team, "SLUICE_CHECKPOINT_RESUME", "a checkpoint's name", stamp_named)
+          .value_or(Stamp{});
   return settings;
 }
 

@@ -1,9 +1,10 @@
-// What the user has set in SLUICE_CHECKPOINT_..., and which job this is.
+// What the user has set in SLUICE_CHECKPOINT_...
 #pragma once
 
 #include <optional>
 
 #include "checkpoint/library/team.h"
+#include "checkpoint/rules/ledger.h"
 #include "checkpoint/store/files.h"
 
 namespace sluice::checkpoint {
@@ -18,10 +19,7 @@ struct Settings {
   bool resends_messages = false;
   bool wants_fresh_start = false;
   bool wants_to_resume = false;
-  // The same for a rerun, and another for any other job.
-  std::uint64_t job = 0;
-  bool is_named = false;  // it then goes on from a run that has finished, too
-  std::uint64_t run = 0;
+  Stamp insists_on;  // or no checkpoint
 
   static Settings read(const Team& team);
 };

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "checkpoint/rules/choice.h"
 #include "os/clock.h"
 
 namespace sluice::checkpoint {
@@ -23,8 +22,8 @@ void expect_ledger_in(const Path& folder, std::uint64_t epoch) {
 }  // namespace
 
 // A job that is under way has made its folder. If that is not there, the mount is missing.
-void Sharing::claim(bool is_new_run) {
-  if (job_.team.rank() != 0) return;
+bool Sharing::claim(bool is_new_run) {
+  if (job_.team.rank() != 0) return true;
   locked_.reset();  // closing its file would release the next lock too
   auto [had_folder, shelf, is_ours] =
       reach([parent = job_.settings.shared, job = job_.id, is_new_run](const Shelf& there) {
@@ -37,10 +36,11 @@ void Sharing::claim(bool is_new_run) {
       });
   has_made_the_folder_ = !had_folder;
   locked_ = std::move(shelf);
-  if (!is_ours && is_new_run) refuse_second_run(*locked_);
+  return is_ours;
 }
 
-void Sharing::note(const Ledger& ledger) {
+void Sharing::note(Ledger ledger) {
+  ledger.fresh_since = fresh_since_;
   reach([ledger](const Shelf& there) {
     there.draft(ledger);
     there.publish(ledger);
@@ -48,16 +48,19 @@ void Sharing::note(const Ledger& ledger) {
   noted_ = ledger;
 }
 
-void Sharing::begin_epoch(const Ledger& ledger, std::span<const std::uint64_t> finished_lineages) {
+void Sharing::begin_epoch(const Ledger& ledger, const Choice& choice) {
   if (job_.team.rank() != 0) return;
   noted_.reset();
-  finished_lineages_.assign(finished_lineages.begin(), finished_lineages.end());
-  std::erase(finished_lineages_, ledger.newest.lineage);
+  finished_lineages_ = choice.finished;
+  fresh_since_ = job_.settings.wants_fresh_start ? ledger.fresh_since : choice.shared_fresh_since;
   note(ledger);
-  chore_.start([path = shelf().path(), since = ledger.fresh_since](Chore::ShowProgress moved) {
-    Shelf(path).remove_checkpoints([&](const Stamp& each) {
+  // Half a copy would keep the room that the next one needs.
+  chore_.start([path = shelf().path(), ledger = *noted_](Chore::ShowProgress moved) {
+    const Shelf there(path);
+    there.remove_checkpoints([&](const Stamp& each) {
       moved();
-      return each.epoch < since;
+      if (each.lineage != ledger.newest.lineage) return each.epoch < ledger.fresh_since;
+      return each.epoch < ledger.epoch && std::ssize(there.whole_pieces(each)) < ledger.ranks;
     });
   });
   chore_.finish();

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "checkpoint/library/job.h"
+#include "checkpoint/rules/choice.h"
 #include "checkpoint/store/chore.h"
 
 namespace sluice::checkpoint {
@@ -23,11 +24,10 @@ class Sharing {
     return chore_.run([work, path = shelf().path()] { return work(Shelf(path, Sync::kYes)); });
   }
 
-  // Only rank 0 does anything in these three, and they throw. The lock of a run that is under way
-  // may be a lost machine's, so only a new run insists on having it.
-  void claim(bool is_new_run);
+  // Only rank 0 does anything in these three, and they throw. False if another run has the lock.
+  bool claim(bool is_new_run);
   // After a restore.
-  void begin_epoch(const Ledger& ledger, std::span<const std::uint64_t> finished_lineages);
+  void begin_epoch(const Ledger& ledger, const Choice& choice);
   // So that a rerun on other machines refuses to start from nothing, if no copy has got there.
   void note_first_commit(const Ledger& ledger);
 
@@ -47,7 +47,7 @@ class Sharing {
   std::optional<Duration> cost() const { return cost_; }
 
  private:
-  void note(const Ledger& ledger);
+  void note(Ledger ledger);
   void remove_what_is_outdated(const Stamp& whole_before);
 
   const Job& job_;
@@ -55,6 +55,7 @@ class Sharing {
   std::optional<Shelf> locked_;
   bool has_made_the_folder_ = false;
   std::vector<std::uint64_t> finished_lineages_;  // they go once ours has a whole checkpoint
+  std::uint64_t fresh_since_ = 0;  // only a run that has been told to discards what is there
   std::optional<Ledger> noted_;
   Stamp whole_;
   Stamp in_progress_;

@@ -1,12 +1,14 @@
 // Which checkpoint a job resumes from.
 //
-// The highest ledger names it. A restarted job starts from nothing only if a witness can tell that
-// nothing was committed: an empty disk proves nothing. An earlier run's checkpoint counts unless
-// that run has finished, or the user has discarded it. Only the user knows whether that run had the
-// same input, so the job is refused until the user has said which it is to be.
+// It is the newest that any ledger names, of the lineage that was used last. A restarted job starts
+// from nothing only if a witness can tell that nothing was committed: an empty disk proves nothing.
+// An earlier run's checkpoint counts unless that run has finished, or the user has discarded it.
+// Only the user knows all of that run's input, so the job is refused until the user has said which
+// it is to be.
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -26,11 +28,15 @@ struct Evidence {
   std::uint64_t run = 0;
   bool wants_fresh_start = false;  // the user has asked to disregard earlier runs
   bool wants_to_resume = false;    // or to go on from them
+  Stamp insists_on;                // or on this one, whatever its input was
+  BatchJob batch_job;
   std::vector<Memory> memories;
   std::vector<Ledger> local;
+  std::vector<Ledger> left;  // on machines that were drained, while their job went on
   std::vector<Ledger> shared;
-  std::vector<std::uint64_t> finished;  // lineages
-  bool shares_every_commit = false;     // as a job on one machine does
+  std::vector<Mark> finished;
+  std::uint64_t fresh_since = 0;     // of runs that have finished, and left no ledger
+  bool shares_every_commit = false;  // as a job on one machine does
   bool has_damage = false;  // some ledger is unreadable, or is missing beside its checkpoints
 
   bool is_remembered() const;  // some restore of this `sluice run` is
@@ -42,15 +48,36 @@ struct Choice {
   bool is_earlier_runs = false;      // this run has not restored before
   bool has_finished_before = false;  // and that run has left checkpoints
   bool may_miss_newer = false;       // no witness is left of the attempt before
+  // Only drained machines have a checkpoint, and its job may have finished. So it is resumed if
+  // that was asked for and can be done, and is otherwise in nobody's way.
+  Stamp left_behind;
+  Stamp contested;  // the refusal is about this one, and the user may insist on it
+  bool discards_all = false;
+  std::vector<std::uint64_t> finished;  // lineages
   std::uint64_t highest_epoch = 0;
   std::uint64_t fresh_since = 0;
+  // That of the shared folder alone. It may be a backup, or another than the fresh run had.
+  std::uint64_t shared_fresh_since = 0;
   Duration cost{};
 };
 
 Choice choose(const Evidence& evidence);
 
-// What is left of a job's folder on a machine is the newest checkpoint, and one that is still being
-// copied to the shared folder. Nothing of a later epoch is ever deleted.
+// A lineage that has gone on after its mark has not finished.
+bool has_finished(std::uint64_t lineage, std::uint64_t epoch, std::span<const Mark> marks);
+
+// A copy is deleted only by a newer commit of its lineage, by the user, or after its job has
+// finished. These say when that is proved.
+
+// Before a restore has fetched anything. A commit succeeds only once every machine has noted it, so
+// the ledgers of a draft's own shelf can prove that it never did.
+bool may_delete_at_once(const Stamp& stamp, std::span<const Ledger> of_its_shelf,
+                        const Choice& choice);
+bool may_delete_lineage(std::uint64_t lineage, std::uint64_t epoch, const Choice& choice);
+bool is_outdated(const Ledger& old, const Ledger& newer, std::span<const Mark> finished);
+
+// After a restore or a commit. A checkpoint from which the job had to go back stays until the next
+// commit, since its other pieces may return. Nothing of a later epoch is ever deleted.
 bool may_delete_locally(const Stamp& stamp, const Ledger& ledger, const Stamp& being_shared = {});
 
 // The shared folder keeps the two newest whole checkpoints, and all that may be newer.

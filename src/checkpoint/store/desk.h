@@ -8,11 +8,11 @@
 #include <atomic>
 #include <optional>
 
+#include "base/desk_variable.h"
 #include "checkpoint/rules/ledger.h"
 
 namespace sluice::checkpoint {
 
-inline constexpr const char* kDeskVariable = "SLUICE_DESK";      // the id of its System V segment
 inline constexpr const char* kLaunchVariable = "SLUICE_LAUNCH";  // COMMAND'S DIGEST:RUN
 
 struct Desk {
@@ -56,6 +56,8 @@ struct Desk {
 
   // For a job that has ended with exit code 0. Even that one may have been told to stop early.
   void remove_copies_if_finished() const;
+  // For a machine that is drained, and so will never hear how the job ends.
+  void mark_shelf_as_left() const;
 };
 
 }  // namespace sluice::checkpoint

@@ -10,14 +10,14 @@ namespace sluice::checkpoint {
 namespace {
 
 constexpr std::string_view kMagic = "SLUICECP";
-constexpr std::uint64_t kVersion = 1;
+constexpr std::uint64_t kNewestVersion = 2;
 enum RecordKind : std::uint8_t { kLedger = 1, kManifest = 2 };
 // Sizes can be added, and epochs and numbers raised, without overflow.
 constexpr std::uint64_t kLargest = std::uint64_t{1} << 62;
 
 class Writer {
  public:
-  explicit Writer(RecordKind kind) { *this << kVersion << kind; }
+  Writer(RecordKind kind, std::uint64_t version) { *this << version << kind; }
 
   Writer& operator<<(std::uint64_t number) {
     for (int shift = 0; shift < 64; shift += 8) record_ += static_cast<char>(number >> shift);
@@ -53,9 +53,10 @@ class Reader {
     rest_ = record.substr(body.size());
     require(digest() == digest_of(body), "its checksum is wrong");
     rest_ = body.substr(kMagic.size());
-    if (const std::uint64_t version = number(UINT64_MAX); version != kVersion) {
-      throw UnknownVersion(fmt::format("it has version {} of the format, and this Sluice reads {}",
-                                       version, kVersion));
+    if (version_ = number(UINT64_MAX); version_ == 0 || version_ > kNewestVersion) {
+      throw UnknownVersion(
+          fmt::format("it has version {} of the format, and this Sluice reads 1 to {}", version_,
+                      kNewestVersion));
     }
     require(number() == kind, "it is another kind of record");
   }
@@ -69,6 +70,7 @@ class Reader {
     require(value <= most, "a number is out of range");
     return value;
   }
+  std::uint64_t version() const { return version_; }
   std::string text() { return std::string(take(number())); }
   Stamp stamp() { return {number(), number(), number(UINT64_MAX)}; }
   Digest digest() { return {number(UINT64_MAX), number(UINT64_MAX)}; }
@@ -81,6 +83,7 @@ class Reader {
   }
 
   std::string_view rest_;
+  std::uint64_t version_ = 0;
 };
 
 // Each entry lies in a folder that an earlier one has made, and so never behind a link.
@@ -133,33 +136,41 @@ std::uint64_t Manifest::bytes() const {
 }
 
 std::string encode(const Ledger& ledger) {
-  Writer writer(kLedger);
+  Writer writer(kLedger, ledger.job == 0 ? 1 : 2);
   writer << ledger.epoch << ledger.newest << ledger.ranks << ledger.attempt << ledger.cost.count()
          << ledger.run << ledger.fresh_since;
+  if (ledger.job != 0) writer << ledger.job << ledger.batch_job.id << ledger.batch_job.turn;
   return writer.seal();
 }
 
 std::string encode(const Manifest& manifest) {
-  Writer writer(kManifest);
+  Writer writer(kManifest, manifest.inputs.empty() ? 1 : 2);
   writer << manifest.stamp << manifest.rank << manifest.ranks << manifest.digest
          << manifest.entries.size();
   for (const Entry& entry : manifest.entries) {
     writer << static_cast<std::uint64_t>(entry.kind) << entry.mode << entry.size << entry.path
            << entry.target;
   }
+  if (!manifest.inputs.empty()) writer << manifest.inputs.size();
+  for (const Input& input : manifest.inputs) writer << input.name << input.digest;
   return writer.seal();
 }
 
 Ledger decode_ledger(std::string_view record) {
   constexpr Duration kHighestCost = std::chrono::hours(24 * 365);
   Reader reader(record, kLedger);
-  const Ledger ledger{.epoch = reader.number(),
-                      .newest = reader.stamp(),
-                      .ranks = static_cast<RankId>(reader.number(INT32_MAX)),
-                      .attempt = static_cast<std::int32_t>(reader.number(INT32_MAX)),
-                      .cost = Duration(reader.number(kHighestCost.count())),
-                      .run = reader.number(UINT64_MAX),
-                      .fresh_since = reader.number()};
+  Ledger ledger{.epoch = reader.number(),
+                .newest = reader.stamp(),
+                .ranks = static_cast<RankId>(reader.number(INT32_MAX)),
+                .attempt = static_cast<std::int32_t>(reader.number(INT32_MAX)),
+                .cost = Duration(reader.number(kHighestCost.count())),
+                .run = reader.number(UINT64_MAX),
+                .fresh_since = reader.number()};
+  if (reader.version() >= 2) {
+    ledger.job = reader.number(UINT64_MAX);
+    ledger.batch_job = {reader.number(UINT64_MAX), reader.number(UINT64_MAX)};
+    require(ledger.job != 0, "it names no job");
+  }
   reader.end();
   return ledger;
 }
@@ -175,6 +186,11 @@ Manifest decode_manifest(std::string_view record) {
     total += manifest.entries.emplace_back(read_entry(reader)).size;
     require(total <= kLargest, "its files are too large");
   }
+  if (reader.version() >= 2) {
+    for (std::uint64_t left = reader.number(); left > 0; --left)
+      manifest.inputs.push_back({reader.text(), reader.number(UINT64_MAX)});
+    require(!manifest.inputs.empty(), "it names no input");
+  }
   reader.end();
   check_paths(manifest.entries);
   return manifest;
@@ -189,6 +205,10 @@ std::string name_of(const PieceName& piece) {
 }
 
 std::string name_of_ledger(std::uint64_t epoch) { return fmt::format("ledger-{:x}", epoch); }
+
+std::string name_of(std::string_view kind, const Mark& mark) {
+  return fmt::format("{}-{:016x}-{:x}", kind, mark.lineage, mark.number);
+}
 
 std::optional<Stamp> stamp_named(const std::string& name) {
   std::string_view rest = name;
@@ -209,6 +229,19 @@ std::optional<PieceName> piece_named(const std::string& name) {
 std::optional<std::uint64_t> epoch_of_ledger_named(const std::string& name) {
   const std::uint64_t epoch = number_behind_dash(name, 16);
   return name_of_ledger(epoch) == name ? std::optional(epoch) : std::nullopt;
+}
+
+std::optional<Mark> mark_named(std::string_view kind, const std::string& name) {
+  std::string_view rest = name;
+  rest.remove_prefix(rest.find('-') + 1);
+  Mark mark;
+  mark.lineage = take_number(rest, 16);
+  mark.number = take_number(rest, 16);
+  if (name == fmt::format("finished-{:016x}", mark.lineage) && kind == "finished")
+    return Mark{mark.lineage, kLastEpochOfFormat1};
+  return name_of(kind, mark) == name && (kind != "fresh" || mark.number <= kLargest)
+             ? std::optional(mark)
+             : std::nullopt;
 }
 
 }  // namespace sluice::checkpoint

@@ -1,16 +1,18 @@
-// The stored format of ledgers and manifests, and the names of files. It is version 1.
+// The stored format of ledgers and manifests, and the names of files. It is version 2, and
+// a record that has none of the fields in brackets is written as version 1.
 //
 // A record is "SLUICECP", the version, its kind, its fields, and the digest of all that. Every
 // number has 64 bits, with the low byte first; a text is its length and its bytes.
 //
 //   ledger-EPOCH                   kind 1: epoch, stamp, ranks, attempt, cost in ns, run,
-//                                  fresh since
-//   finished-LINEAGE               empty: that lineage's job has done its work
+//                                  fresh since, [job, batch job's id and turn]
+//   KIND-LINEAGE-NUMBER            an empty mark; see MarkKind in shelf.h
 //   NUMBER-EPOCH-LINEAGE/          a checkpoint; its stamp is epoch, number, lineage
 //     rank-R/                      the files as the program wrote them
 //     copy-R                       or their contents end to end, in the manifest's order
 //     rank-R.manifest              kind 2: stamp, rank, ranks, the contents' digest, a count, and
-//     copy-R.manifest              so many of kind, mode, size, path, target. It is written last.
+//     copy-R.manifest              so many of kind, mode, size, path, target; [a count, and so many
+//                                  inputs, each a name and a digest]. It is written last.
 #pragma once
 
 #include <optional>
@@ -18,6 +20,7 @@
 #include <string>
 #include <vector>
 
+#include "checkpoint/rules/inputs.h"
 #include "checkpoint/rules/ledger.h"
 #include "checkpoint/store/checksum.h"
 
@@ -50,6 +53,7 @@ struct Manifest {
   RankId ranks = 0;
   Digest digest{};
   std::vector<Entry> entries;  // sorted by path
+  Inputs inputs;               // none in format 1
 
   std::uint64_t bytes() const;
   bool operator==(const Manifest&) const = default;
@@ -73,9 +77,11 @@ inline constexpr std::string_view kManifestSuffix = ".manifest";
 std::string name_of(const Stamp& stamp);
 std::string name_of(const PieceName& piece);
 std::string name_of_ledger(std::uint64_t epoch);
+std::string name_of(std::string_view kind, const Mark& mark);
 // Nothing for any name but those that the above give.
 std::optional<Stamp> stamp_named(const std::string& name);
 std::optional<PieceName> piece_named(const std::string& name);
 std::optional<std::uint64_t> epoch_of_ledger_named(const std::string& name);
+std::optional<Mark> mark_named(std::string_view kind, const std::string& name);
 
 }  // namespace sluice::checkpoint

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "checkpoint/rules/choice.h"
 #include "os/free_memory.h"
 
 namespace sluice::checkpoint {
@@ -16,11 +17,36 @@ namespace {
 
 constexpr std::string_view kUsedPrefix = "used-";
 constexpr std::string_view kMachinePrefix = "machine-";
-constexpr std::string_view kFinishedPrefix = "finished-";
-constexpr std::string_view kExitPrefix = "exit-of-";
 
-std::string name_of_mark(std::uint64_t lineage) {
-  return fmt::format("{}{:016x}", kFinishedPrefix, lineage);
+std::string_view word_for(MarkKind kind) {
+  return std::array{"finished", "left", "output", "fresh", "seat"}.at(static_cast<int>(kind));
+}
+
+std::optional<Ledger> ledger_in(const Path& file) try {
+  return decode_ledger(read_record(file));
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+// Everybody who may write in the folder above may write here, so a second user is not locked out.
+void make_folder_for_all(const Path& path) {
+  struct stat above {};
+  if (access(path.c_str(), F_OK) == 0) return;
+  make_folder(path);
+  if (stat((path / "..").c_str(), &above) == 0)
+    chmod(path.c_str(), (above.st_mode & 03777) | S_IRWXU);
+}
+
+// A file server may show another owner for all that a user makes, as NFS does for root.
+bool is_owner_of_our_files(uid_t owner, const Path& folder) {
+  std::string probe = folder / "probe-XXXXXX";
+  const os::FileDescriptor file(mkostemp(probe.data(), O_CLOEXEC));
+  if (!file) return false;
+  struct stat status {};
+  const bool is_same = stat(probe.c_str(), &status) == 0 && status.st_uid == owner &&
+                       fstat(file.get(), &status) == 0 && status.st_uid == owner;
+  unlink(probe.c_str());
+  return is_same;
 }
 
 }  // namespace
@@ -81,13 +107,6 @@ Shelf::Ledgers Shelf::ledgers() const {
   return found;
 }
 
-std::uint64_t Shelf::highest_epoch() const {
-  std::uint64_t highest = 0;
-  for (const std::string& name : names_in(path_))
-    highest = std::max(highest, epoch_of_ledger_named(name).value_or(0));
-  return highest;
-}
-
 std::vector<Stamp> Shelf::stamps() const {
   std::vector<Stamp> all;
   for (const std::string& name : names_in(path_)) {
@@ -114,48 +133,68 @@ void Shelf::publish(const Ledger& ledger) const {
   publish_record(path_ / name_of_ledger(ledger.epoch), sync_);
   for (const std::string& name : names_in(path_)) {
     const auto epoch = epoch_of_ledger_named(name.substr(0, name.find('.')));
-    if (epoch && *epoch < ledger.epoch) remove_tree(path_ / name);
+    if (!epoch || *epoch >= ledger.epoch) continue;
+    const std::optional<Ledger> old =
+        name.ends_with(".draft") ? std::nullopt : ledger_in(path_ / name);
+    if (!old || is_outdated(*old, ledger, marks(MarkKind::kFinished))) remove_tree(path_ / name);
   }
 }
 
-void Shelf::mark_as_finished(std::uint64_t lineage) const {
-  open_file(path_ / name_of_mark(lineage), O_WRONLY | O_CREAT);
+void Shelf::put(MarkKind kind, const Mark& mark) const {
+  open_file(path_ / name_of(word_for(kind), mark), O_WRONLY | O_CREAT);
   if (sync_ == Sync::kYes) sync_folder(path_);
 }
 
-void Shelf::await_exit_of(RankId rank) const {
-  open_file(path_ / fmt::format("{}{}", kExitPrefix, rank), O_WRONLY | O_CREAT);
+bool Shelf::has(MarkKind kind, const Mark& mark) const {
+  return access((path_ / name_of(word_for(kind), mark)).c_str(), F_OK) == 0;
 }
 
-void Shelf::note_exit_of(RankId rank) const {
-  remove_tree(path_ / fmt::format("{}{}", kExitPrefix, rank));
-}
-
-std::vector<std::uint64_t> Shelf::finished_lineages() const {
-  std::vector<std::uint64_t> all;
+std::vector<Mark> Shelf::marks(MarkKind kind) const {
+  std::vector<Mark> all;
   for (const std::string& name : names_in(path_)) {
-    if (name.starts_with(kFinishedPrefix))
-      all.push_back(std::strtoull(&name[kFinishedPrefix.size()], nullptr, 16));
+    if (const std::optional<Mark> mark = mark_named(word_for(kind), name)) all.push_back(*mark);
   }
   return all;
 }
 
-bool Shelf::awaits_an_exit() const {
-  return std::ranges::any_of(names_in(path_),
-                             [](const std::string& name) { return name.starts_with(kExitPrefix); });
+void Shelf::remove_marks(MarkKind kind, FunctionRef<bool(const Mark&)> may_go) const {
+  for (const Mark& mark : marks(kind)) {
+    if (may_go(mark)) remove_tree(path_ / name_of(word_for(kind), mark));
+  }
 }
 
-void Shelf::withdraw_mark(std::uint64_t lineage) const {
-  remove_tree(path_ / name_of_mark(lineage));
-  for (const std::string& name : names_in(path_)) {
-    if (name.starts_with(kExitPrefix)) remove_tree(path_ / name);
-  }
+bool Shelf::awaits_an_exit() const {
+  return std::ranges::any_of(names_in(path_),
+                             [](const std::string& name) { return name.starts_with("exit-of-"); });
 }
 
 void Shelf::remove_checkpoints(FunctionRef<bool(const Stamp&)> may_go) const {
   for (const Stamp& stamp : stamps()) {
     if (may_go(stamp)) remove_tree(path_ / name_of(stamp));
   }
+}
+
+void Shelf::remove_lineages(FunctionRef<bool(std::uint64_t, std::uint64_t)> may_go) const {
+  remove_checkpoints([&](const Stamp& each) { return may_go(each.lineage, each.epoch); });
+  for (const Ledger& each : ledgers().readable) {
+    if (may_go(each.newest.lineage, each.epoch)) remove_tree(path_ / name_of_ledger(each.epoch));
+  }
+}
+
+void Shelf::remember_fresh_start(std::uint64_t since) const {
+  if (since == 0) return;
+  put(MarkKind::kFresh, {.number = since});
+  remove_marks(MarkKind::kFresh, [&](const Mark& each) { return each.number < since; });
+}
+
+void Shelf::remove_finished(std::uint64_t lineage) const {
+  // An attempt that was lost before the first commit had a lineage of its own.
+  const std::vector<Ledger> own = ledgers().readable;
+  remove_checkpoints([&](const Stamp& each) { return may_delete_at_once(each, own, {}); });
+  if (std::ranges::all_of(stamps(), [&](const Stamp& each) { return each.lineage == lineage; }))
+    return remove();
+  remove_used_files({});
+  remove_lineages([&](std::uint64_t each, std::uint64_t) { return each == lineage; });
 }
 
 void Shelf::recycle(const Stamp& stamp, std::uint64_t epoch, Share share) const {
@@ -186,20 +225,24 @@ void Shelf::remove() const {
   rmdir(path_.parent_path().c_str());  // if this was the host's last
 }
 
+std::uint64_t number_of_name(std::string_view name_of_job) { return digest_of(name_of_job)[0]; }
+
 Path folder_of(const Path& parent, std::uint64_t job) {
   return parent / fmt::format("sluice-checkpoints-{}-{:016x}", geteuid(), job);
 }
 
 Path private_folder(const Path& parent, std::uint64_t job) {
-  make_folder(parent);  // but not those above it, which would hide a typing error
+  make_folder_for_all(parent);  // but not those above it, which would hide a typing error
   Path folder = folder_of(parent, job);
   make_folder(folder);
   struct stat status {};
   check_call(lstat(folder.c_str(), &status), "read", folder);
-  if (!S_ISDIR(status.st_mode) || status.st_uid != geteuid())
+  const bool is_ours = status.st_uid == geteuid();
+  if (!S_ISDIR(status.st_mode) || !(is_ours || is_owner_of_our_files(status.st_uid, folder)))
     throw std::runtime_error(folder.native() + " is no folder of this user's; remove it");
-  if ((status.st_mode & 0777) != S_IRWXU)
-    check_call(chmod(folder.c_str(), S_IRWXU), "make", folder);
+  // A server that decides on the owner may decide on the mode as well.
+  if ((status.st_mode & 0777) != S_IRWXU && chmod(folder.c_str(), S_IRWXU) != 0 && is_ours)
+    check_call(-1, "make", folder);
   return folder;
 }
 
@@ -209,11 +252,11 @@ std::vector<Path> folders_of_kin(const Path& parent, std::uint64_t job) {
   std::vector<Path> found;
   for (const std::string& name : names_in(parent)) {
     if (!name.starts_with(prefix) || name == own) continue;
-    const std::vector<std::uint64_t> finished = Shelf(parent / name).finished_lineages();
+    const std::vector<Mark> finished = Shelf(parent / name).marks(MarkKind::kFinished);
     const auto is_unfinished = [&](const Path& path) {
       return !Shelf(path).is_locked() &&
              std::ranges::any_of(Shelf(path).stamps(), [&](const Stamp& at) {
-               return std::ranges::count(finished, at.lineage) == 0;
+               return !has_finished(at.lineage, at.epoch, finished);
              });
     };
     if (is_unfinished(parent / name) ||
@@ -221,6 +264,19 @@ std::vector<Path> folders_of_kin(const Path& parent, std::uint64_t job) {
       found.push_back(parent / name);
   }
   return found;
+}
+
+Path folder_under_another_id(const Path& parent, std::uint64_t job) {
+  const std::string own = folder_of(parent, job).filename();
+  for (const std::string& name : names_in(parent)) {
+    struct stat status {};
+    if (name != own && name.starts_with(own.substr(0, own.find_first_of("0123456789"))) &&
+        name.ends_with(own.substr(own.rfind('-'))) &&
+        lstat((parent / name).c_str(), &status) == 0 && status.st_uid == geteuid() &&
+        !Shelf(parent / name).stamps().empty())
+      return parent / name;
+  }
+  return {};
 }
 
 Path shelf_of_machine(const Path& jobs_folder, std::int32_t position) {

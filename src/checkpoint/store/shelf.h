@@ -12,6 +12,15 @@ struct Share {
   int of = 1;
 };
 
+// What a mark's number is, and what the mark says of its lineage.
+enum class MarkKind : std::uint8_t {
+  kFinished,  // the epoch in which its job did its work; what a lost machine brings back is old
+  kLeft,      // the run that went on after this machine was drained, and may have finished
+  kOutput,    // the key of a file that the job changed after its last commit
+  kFresh,     // of no lineage: the `fresh_since` of a job that has finished
+  kSeat,      // of no lineage: drawn by the attempt that has this shelf
+};
+
 class Shelf {
  public:
   struct Ledgers {
@@ -34,26 +43,27 @@ class Shelf {
   bool is_locked() const;  // only ask of a shelf that this process has not locked
 
   Ledgers ledgers() const;
-  std::uint64_t highest_epoch() const;
   std::vector<Stamp> stamps() const;
   std::vector<PieceName> whole_pieces(const Stamp& stamp) const;
 
   // Only the first needs room, so a full disk is found before anybody has published.
   void draft(const Ledger& ledger) const;
-  void publish(const Ledger& ledger) const;
+  void publish(const Ledger& ledger) const;  // and removes the ledgers that this one outdates
 
-  // The mark stays, so that what a lost machine brings back is never taken for unfinished work.
-  void mark_as_finished(std::uint64_t lineage) const;
-  // Under another launcher no one process learns the job's exit code. There a mark counts only
-  // once each rank has said that it exits with 0.
-  void await_exit_of(RankId rank) const;
-  void note_exit_of(RankId rank) const;
-  std::vector<std::uint64_t> finished_lineages() const;
+  void put(MarkKind kind, const Mark& mark) const;
+  bool has(MarkKind kind, const Mark& mark) const;
+  std::vector<Mark> marks(MarkKind kind) const;
+  void remove_marks(MarkKind kind, FunctionRef<bool(const Mark&)> may_go) const;
+  // In format 1 a job under another launcher was marked as finished before its ranks had exited.
   bool awaits_an_exit() const;
-  // For a lineage that goes on after all.
-  void withdraw_mark(std::uint64_t lineage) const;
 
   void remove_checkpoints(FunctionRef<bool(const Stamp&)> may_go) const;
+  // The checkpoints and ledgers for which may_go(lineage, epoch) holds.
+  void remove_lineages(FunctionRef<bool(std::uint64_t, std::uint64_t)> may_go) const;
+  // In a job's folder, as its ledgers go. Other hosts may still have what the user has discarded.
+  void remember_fresh_start(std::uint64_t since) const;
+  // For a job that has finished. The shelf goes too, unless it has another lineage's checkpoint.
+  void remove_finished(std::uint64_t lineage) const;
   // Removes that share of a checkpoint's pieces, but keeps the copies' files as used ones.
   void recycle(const Stamp& stamp, std::uint64_t epoch, Share share) const;
   void remove_used_files(Share share) const;
@@ -69,11 +79,14 @@ class Shelf {
 // These bits of a job's id depend only on its program and its working directory.
 inline constexpr std::uint64_t kKinBits = 0xffffULL << 48;
 
+std::uint64_t number_of_name(std::string_view name_of_job);
 Path folder_of(const Path& parent, std::uint64_t job);
 // The same, made if need be, and safe although other users may write in `parent`.
 Path private_folder(const Path& parent, std::uint64_t job);
 // Those of jobs that run the same program, have checkpoints, and have ended without finishing.
 std::vector<Path> folders_of_kin(const Path& parent, std::uint64_t job);
+// This user's folder for that job from a site or container where the user had another id, or empty.
+Path folder_under_another_id(const Path& parent, std::uint64_t job);
 // Machines that share a host each have their own shelf in that.
 Path shelf_of_machine(const Path& jobs_folder, std::int32_t position);
 std::vector<Path> shelves_beside(const Path& shelf);

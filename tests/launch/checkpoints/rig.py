@@ -5,8 +5,8 @@ import shutil
 import signal
 
 import processes
-from harness import LaunchTest, wait_until
-from job_test import BUILD
+from harness import SECRET, LaunchTest, wait_until
+from job_test import BUILD, free_port
 
 SAVER = BUILD / "tests/saver"
 MASK = (1 << 64) - 1
@@ -21,6 +21,21 @@ def right_values(ranks, steps):
     for _ in range(steps):
         values = [mix((value + sum(values)) & MASK) for value in values]
     return values
+
+
+class Joined:
+    """The machines of one job under --join."""
+
+    def __init__(self, runs):
+        self.runs = runs
+
+    @property
+    def code(self):
+        return max(run.code for run in self.runs)
+
+    @property
+    def err(self):
+        return "".join(run.err for run in self.runs)
 
 
 class SaverTest(LaunchTest):
@@ -46,6 +61,31 @@ class SaverTest(LaunchTest):
             SAVER,
             *arguments,
             env=self.variables(**variables),
+        )
+
+    def saver_on(self, disks, *options, spares=0, **variables):
+        """Each letter is a host, with one rank and a local folder of its own."""
+        nodes = len(disks) - spares
+        job = (
+            "-n",
+            nodes,
+            "--nodes",
+            nodes,
+            "--join",
+            f"127.0.0.1:{free_port()}",
+            "--job-name",
+            "a",
+        )
+        job += ("--restarts", 1, "--spares", spares) if spares else ()
+        common = self.variables(SLUICE_SECRET=SECRET, **variables)
+        return Joined(
+            [
+                self.start(
+                    *(*job, "--node-id", node, *options, SAVER),
+                    env={**common, "SLUICE_CHECKPOINT_LOCAL": str(self.directory / disk)},
+                )
+                for node, disk in enumerate(disks)
+            ]
         )
 
     def leave_checkpoint(self, step=3, **keywords):

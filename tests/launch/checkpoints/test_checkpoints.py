@@ -12,7 +12,7 @@ import processes
 import ssh_hosts
 from checkpoints.rig import SAVER, SaverTest
 from harness import SECRET, wait_until
-from job_test import BUILD, HYDRA, SANITIZED, SLUICE, free_port
+from job_test import BUILD, SANITIZED, SLUICE, free_port
 from open_bug import open_bug
 
 SPARES = ("--restarts", 3, "--spares", 3)
@@ -21,7 +21,7 @@ SPARES = ("--restarts", 3, "--spares", 3)
 class Reruns(SaverTest):
     def test_a_finished_job_leaves_nothing_and_says_nothing(self):
         for _ in range(2):
-            run = self.saver(BYTES=3_000_000, ranks=7)
+            run = self.saver(BYTES=3_000_000, ranks=7, fresh="")
             self.assert_finishes(run, [0], ranks=7)
             self.assertEqual((run.err, os.listdir(self.directory / "local")), ("", []))
 
@@ -59,10 +59,6 @@ class Reruns(SaverTest):
         self.assert_finishes(self.saver(SHOT=1, fresh=0), [3])
         self.assert_finishes(self.saver(SHOT=2, fresh=""), [0])
 
-    def test_a_name_stands_for_the_command(self):
-        self.leave_checkpoint(name="survey")
-        self.assert_finishes(self.saver(arguments=["other"], name="survey", fresh=""), [3])
-
     def test_the_same_job_twice_at_once_is_refused(self):
         first = self.saver(UNTIL="stop", EVERY=3, shared="far")
         self.wait_for("running")
@@ -90,15 +86,6 @@ class Reruns(SaverTest):
         for name, value in ("interval", "soon"), ("share_every", -1), ("fresh", "yes"):
             self.assert_restore_fails(self.saver(**{name: value}), f"{name.upper()} must be")
         self.assert_restore_fails(self.saver(shared="not/mounted"), "No such file")
-
-    def test_under_another_launcher_every_rank_must_exit_with_0(self):
-        for hosts, left in ("a,b", 8), ("a", 0):
-            for variables, resumed in (({"LEAVE_AT": 3}, 0), ({"FAILS": 1}, 3), ({}, 6), ({}, 0)):
-                command = [*HYDRA, "-hosts", hosts, "-n", 4, SAVER]
-                run = self.start_command(*command, env=self.variables(**variables))
-                self.assertEqual(run.code == 0, not variables, run.err)
-                self.assertEqual(self.steps("resumed"), [resumed])
-            self.assertEqual(len(self.stored("*/*/*.manifest")), left)
 
     def test_a_run_that_never_committed_does_not_outrank_a_checkpoint(self):
         self.leave_checkpoint()
@@ -442,7 +429,7 @@ class Due(SaverTest):
         for number, every in (signal.SIGTERM, 0), (signal.SIGUSR1, 0), (signal.SIGUSR2, 5):
             run = self.running("--grace", 600, HANDLES=1, EVERY=every)
             run.process.send_signal(number)
-            self.assertEqual(run.code, 0, run.err)
+            self.assertEqual(run.code, 143 if number == signal.SIGTERM else 0, run.err)
             self.assert_rerun_resumes()
 
     def test_at_the_time_limit_it_reaches_the_shared_folder(self):

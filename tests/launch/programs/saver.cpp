@@ -9,6 +9,8 @@
 //                 MISTAKE_AT, or 2. With "abandoned", all ranks first begin another.
 //   ASKS_EARLY    it raises SIGUSR1 before its restore
 //   HANDLES       it has its own handlers, and finishes after the commit that follows a signal
+//   WRITES        "FILE WHEN": rank 0 rewrites it at the start, in each step or at the end; or it
+//                 keeps it open as a log, or for reading and writing
 //   FAULT_<n>     "PHASE CALLS FIRST COUNT WIPES": in attempt n, so many MPI calls into that
 //                 restore or commit, COUNT neighbouring machines die, perhaps with their disks
 //
@@ -16,11 +18,12 @@
 #include <fcntl.h>
 #include <mpi.h>
 #include <sluice_checkpoint.h>
-#include <sys/shm.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <chrono>
 #include <csignal>
 #include <cstdio>
 #include <filesystem>
@@ -67,7 +70,8 @@ class Fault {
     int count = 0;
     if (!(words >> phase_ >> calls_left_ >> first >> count >> wipes_)) return;
     desk_ = static_cast<const sluice::checkpoint::Desk*>(
-        shmat(std::stoi(variable(sluice::checkpoint::kDeskVariable)), nullptr, SHM_RDONLY));
+        mmap(nullptr, sizeof *desk_, PROT_READ, MAP_SHARED,
+             std::stoi(variable(sluice::kDeskVariable)), 0));
     const std::array<int, 2> own{desk_->position, getpid()};
     std::vector<std::array<int, 2>> all(ranks);
     PMPI_Allgather(&own, 2, MPI_INT, all.data(), 2, MPI_INT, MPI_COMM_WORLD);
@@ -199,8 +203,20 @@ bool is_due() {
   return due != 0;
 }
 
+void write_output(const std::string& now) {
+  std::string file;
+  std::string when;
+  std::istringstream(variable("WRITES")) >> file >> when;
+  if (rank != 0) return;
+  if (when == now)
+    std::ofstream(file) << std::chrono::steady_clock::now().time_since_epoch().count();
+  if (now == "start" && when == "log") open(file.c_str(), O_WRONLY | O_APPEND);
+  if (now == "start" && when == "both") open(file.c_str(), O_RDWR);
+}
+
 int run() {
   State state;
+  write_output("start");
   if (!variable("ASKS_EARLY").empty()) raise(SIGUSR1);
   fault.enter("restore");
   const char* folder = nullptr;
@@ -222,6 +238,7 @@ int run() {
     std::uint64_t sum = 0;
     PMPI_Allreduce(&state.value, &sum, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
     state = {state.step + 1, mix(state.value + sum)};
+    write_output("step");
     if (!until.empty()) usleep(2000);
     if (every == 0 ? is_due() : state.step % every == 0) {
       write_checkpoint(state);
@@ -266,5 +283,6 @@ int main() {
   MPI_Wait(&wildcard, MPI_STATUS_IGNORE);
   expect(from == rank, "message");
   MPI_Finalize();
+  write_output("end");
   return std::to_string(rank) == variable("FAILS") ? 1 : code;
 }

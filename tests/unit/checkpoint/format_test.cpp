@@ -27,6 +27,19 @@ TEST(CheckpointFormat, VersionOneStaysAsItIs) {
   EXPECT_EQ(decode_manifest(encode(kManifest)), kManifest);
 }
 
+TEST(CheckpointFormat, VersionTwoStaysAsItIs) {
+  Ledger ledger = kLedger;
+  ledger.job = 9;
+  ledger.batch_job = {10, 11};
+  Manifest manifest = kManifest;
+  manifest.inputs = {{"the arguments", 12}, {"the file log", Input::kOutput}};
+  EXPECT_EQ(digest_of(encode(ledger))[0], 17808214586195590446U);
+  EXPECT_EQ(digest_of(encode(manifest))[0], 5244982205356237900U);
+  EXPECT_EQ(decode_ledger(encode(ledger)), ledger);
+  EXPECT_EQ(decode_manifest(encode(manifest)), manifest);
+  EXPECT_EQ(name_of("left", {10, 11}), "left-000000000000000a-b");
+}
+
 TEST(CheckpointFormat, EveryChangedOrMissingByteIsDamage) {
   const std::string record = encode(kManifest);
   for (std::size_t at = 0; at < record.size(); ++at) {
@@ -39,7 +52,7 @@ TEST(CheckpointFormat, EveryChangedOrMissingByteIsDamage) {
 
 TEST(CheckpointFormat, ALaterVersionIsNotTakenForDamage) {
   std::string record = encode(kLedger);
-  record[8] = 2;
+  record[8] = 3;
   const std::size_t body = record.size() - sizeof(Digest);
   std::memcpy(&record[body], digest_of(record.substr(0, body)).data(), sizeof(Digest));
   EXPECT_THROW(decode_ledger(record), UnknownVersion);

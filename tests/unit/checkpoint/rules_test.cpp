@@ -112,10 +112,27 @@ TEST(CheckpointChoice, AnEarlierRunCountsUnlessItHasFinishedOrWasDiscarded) {
   Ledger empty{.epoch = 9, .newest = {.lineage = 200}, .ranks = 2};
   Evidence evidence{.ranks = 2, .run = 1, .local = {saved, empty}};
   EXPECT_EQ(choose(evidence).candidates, std::vector{saved.newest});
-  evidence.finished = {100};
+  evidence.finished = {{100, 4}};  // and it has gone on since
+  EXPECT_EQ(choose(evidence).candidates, std::vector{saved.newest});
+  evidence.finished = {{100, 5}};
   EXPECT_TRUE(choose(evidence).candidates.empty());
   empty.fresh_since = 9;
   EXPECT_TRUE(choose({.ranks = 2, .run = 1, .local = {saved, empty}}).candidates.empty());
+}
+
+TEST(CheckpointChoice, ASecondRunBetweenTwoAttemptsDoesNotSetTheFirstBack) {
+  const Ledger ours{.epoch = 5, .newest = {5, 8, 100}, .ranks = 2, .run = 1};
+  const Ledger theirs{.epoch = 9, .newest = {9, 2, 100}, .ranks = 2, .run = 2};
+  const Evidence evidence{
+      .ranks = 2, .attempt = 1, .run = 1, .memories = {{0, ours}}, .shared = {theirs}};
+  EXPECT_EQ(choose(evidence).candidates, (std::vector{ours.newest, theirs.newest}));
+}
+
+TEST(CheckpointChoice, TwoRunsWithClocksThatAreBehindGetDifferentEpochs) {
+  const std::uint64_t highest = epoch_above(0, 1'800'000'000'000, 777);
+  EXPECT_GT(epoch_above(highest, 1000, 0), highest);
+  EXPECT_NE(epoch_above(highest, 1000, 1), epoch_above(highest, 1000, 2));
+  EXPECT_GT(epoch_above(0, 0, 0), kLastEpochOfFormat1);
 }
 
 TEST(CheckpointChoice, OnlyTheUsersWordResumesAnEarlierRun) {

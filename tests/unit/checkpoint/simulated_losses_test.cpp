@@ -169,11 +169,11 @@ class SimulatedJob {
 
   bool restore() {
     const Choice choice = choose(gather());
-    if (!choice.candidates.empty() && !choice.may_miss_newer) {
-      on_all_machines([&](Host& host) {
-        host.disk.remove_if([&](const Stamp& each) { return each > choice.candidates.front(); });
-      });
-    }
+    on_all_machines([&](Host& host) {
+      if (!host.disk.ledger) return;
+      const std::vector own{*host.disk.ledger};
+      host.disk.remove_if([&](const Stamp& each) { return may_delete_at_once(each, own, choice); });
+    });
     const auto found = std::ranges::find_if(choice.candidates, [&](auto at) { return fetch(at); });
     const bool is_fresh = choice.candidates.empty();
     if (!choice.refusal.empty() || (!is_fresh && found == choice.candidates.end())) {

@@ -1,0 +1,211 @@
+"""A rerun resumes only what the same job has written with the same input."""
+# Each test runs by itself.
+
+import os
+import re
+import shutil
+
+from checkpoints.rig import SAVER, SaverTest
+from job_test import HYDRA, SLUICE
+
+RUN = f"{SLUICE} run -n 2 --local-nodes 2"
+MPIEXEC = " ".join(HYDRA)
+CONSENTS = {"name": "survey", "fresh": ""}, {"fresh": 0}
+TASKS = "SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID", "LSB_JOBINDEX", "SGE_TASK_ID"
+
+
+class ShellTest(SaverTest):
+    def begin_anew(self):
+        for folder in "local", "far":
+            shutil.rmtree(self.directory / folder, ignore_errors=True)
+        shutil.copy(SAVER, self.directory / "saver")
+        (self.directory / "wrapper").write_text("#!/bin/sh\nexec ./saver\n")
+        (self.directory / "wrapper").chmod(0o755)
+        for name in "one", "two":
+            (self.directory / name).write_text(name)
+
+    def shell(self, line, **variables):
+        run = self.start_command("sh", "-c", line, env=self.variables(**variables))
+        run.process.wait()
+        return run
+
+    def leave(self, line, step=3, **variables):
+        run = self.shell(line, LEAVE_AT=step, **variables)
+        self.assertEqual((run.code, self.steps("committed")[-1:]), (3, [step]), run.err)
+        return run
+
+    def assert_differs(self, run, what):
+        self.assertEqual((run.code, self.events("resumed")), (4, []), run.err)
+        self.assertIn(f"it differs in {what};", run.err)
+
+
+class Commands(ShellTest):
+    CHANGES = (
+        (f"{RUN} ./saver 1", f"{RUN} ./saver 2", "the launcher's arguments, the arguments"),
+        (f"{RUN} ./wrapper 1", f"{RUN} ./wrapper 2", "the launcher's arguments"),
+        (f"{RUN} --env SHOT=1 ./saver", f"{RUN} --env SHOT=2 ./saver", "--env"),
+        (f"{RUN} ./saver < one", f"{RUN} ./saver < two", "the standard input"),
+        *(
+            (f"{task}=1 {RUN} ./saver", f"{task}=2 {RUN} ./saver", "the array task")
+            for task in TASKS
+        ),
+        (
+            f"{MPIEXEC} -n 1 ./saver : -n 1 ./saver 1 < one",
+            f"{MPIEXEC} -n 1 ./saver : -n 1 ./saver 2 < one",
+            "the arguments",
+        ),
+        (f"{MPIEXEC} -n 2 ./saver < one", f"{MPIEXEC} -n 2 ./saver < two", "the standard input"),
+    )
+
+    def test_a_named_job_that_differs_is_refused_and_keeps_the_checkpoint(self):
+        for first, other, what in self.CHANGES:
+            with self.subTest(other):
+                self.begin_anew()
+                self.leave(first, name="survey")
+                self.assert_differs(self.shell(other, name="survey"), what)
+                self.assert_finishes(self.shell(first, name="survey"), [3], ranks=2)
+
+    def test_a_job_without_a_name_that_differs_is_another_job(self):
+        for first, other, _ in self.CHANGES:
+            with self.subTest(other):
+                self.begin_anew()
+                self.leave(first)
+                self.assert_finishes(self.shell(other, fresh=0), [0], ranks=2)
+                self.assert_finishes(self.shell(first, fresh=0), [3], ranks=2)
+
+    def test_the_shared_folder_remembers_the_input_and_a_refusal_leaves_nothing_behind(self):
+        self.leave_checkpoint(name="survey", shared="far")
+        shutil.rmtree(self.directory / "local")
+        self.assertEqual(self.saver(arguments=["2"], name="survey", shared="far").code, 4)
+        self.assertEqual(self.stored("*/[0-9]*"), [])
+        self.assert_finishes(self.saver(name="survey", shared="far"), [3])
+
+    def test_an_override_holds_for_one_checkpoint(self):
+        self.begin_anew()
+        self.leave(f"{RUN} ./saver 1", name="survey")
+        run = self.shell(f"{RUN} ./saver 2", name="survey")
+        script = {"name": "survey", "resume": re.search(r"RESUME=(\S+)", run.err)[1]}
+        run = self.leave(f"{RUN} ./saver 2", 4, **script)
+        self.assertIn("checkpoint 3 is resumed although", run.err)
+        self.assertEqual(self.shell(f"{RUN} ./saver 3", **script).code, 4)
+        self.assert_finishes(self.shell(f"{RUN} ./saver 2", **script), [4], ranks=2)
+        self.assert_restore_fails(self.saver(resume="1"), "must be a checkpoint's name")
+
+    def test_a_restart_with_other_arguments_resumes_and_so_does_its_rerun(self):
+        self.begin_anew()
+        line = f"{RUN} --restarts 1 --spares 1 --grace 1 sh -c 'exec ./saver $SLUICE_ATTEMPT'"
+        self.leave(line, 4, name="survey", FAULT_0="commit3 0 1 1 1")
+        self.assertEqual(self.steps("resumed"), [0, 2])
+        self.assert_finishes(self.shell(line, name="survey"), [4], ranks=2)
+
+    def test_jobs_from_different_folders_stay_apart_in_one_scratch_folder(self):
+        for launcher in RUN, f"{MPIEXEC} -n 2":
+            self.begin_anew()
+            line = "mkdir -p {0}; cd {0}; " + f"{launcher} sh -c 'cd ..; exec ./saver' < ../one"
+            self.leave(line.format("a"))
+            self.assert_finishes(self.shell(line.format("b")), [0], ranks=2)
+            self.assert_finishes(self.shell(line.format("a")), [3], ranks=2)
+
+    def test_jobs_that_a_task_starts_are_not_one_job(self):
+        self.begin_anew()
+        task = f"{MPIEXEC} -n 2 ./saver 1 < one && {MPIEXEC} -n 2 ./saver 2 < one"
+        run = self.shell(f"{SLUICE} run -n 1 sh -c '{task}'", fresh="")
+        self.assertEqual((self.steps("resumed"), len(self.events("finished"))), ([0], 4), run.err)
+
+
+class Files(ShellTest):
+    def change(self, name, at=0):
+        """Its size and its date stay."""
+        path = self.directory / name
+        before = path.stat()
+        with path.open("r+b") as file:
+            file.seek(at)
+            file.write(b"#")
+        os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+    def test_other_contents_are_refused_with_or_without_a_name(self):
+        for number, (line, what) in enumerate(
+            (
+                (f"{RUN} ./saver one", "the file one"),
+                (f"{RUN} ./saver --model=one", "the file one"),
+                (f"{RUN} ./saver in=two,one", "the file one"),
+                (f"{RUN} ./wrapper one", "the file one"),
+                (f"{RUN} -n 1 ./saver : -n 1 ./saver one".replace("-n 2 ", ""), "the file one"),
+                (f"{RUN} ./saver < one", "the standard input"),
+                (f"{RUN} sh -c 'exec ./saver < one'", "the program's standard input"),
+                (f"{MPIEXEC} -n 2 ./saver one < two", "the file one"),
+                (f"{MPIEXEC} -n 2 ./saver < one", "the standard input"),
+                (f"WRITES='one both' {RUN} ./saver one", "the file one"),
+            )
+        ):
+            with self.subTest(line):
+                self.begin_anew()
+                consent = CONSENTS[number % 2]
+                self.leave(line, **consent)
+                self.change("one")
+                self.assert_differs(self.shell(line, **consent), what)
+                (self.directory / "one").unlink()
+                (self.directory / "one").write_text("one")  # as a script makes it for each run
+                self.assert_finishes(self.shell(line, **consent), [3], ranks=2)
+
+    def test_another_program_or_wrapper_and_a_missing_file_are_refused(self):
+        for step, what in (
+            ("echo >> saver", "the program"),
+            ("echo >> wrapper", "the wrapper"),
+            ("rm one", "the file one"),
+        ):
+            self.begin_anew()
+            self.leave(f"{RUN} ./wrapper one", name="survey")
+            self.assert_differs(self.shell(f"{step}; {RUN} ./wrapper one", name="survey"), what)
+
+    def test_a_huge_file_is_known_by_its_date_and_by_samples(self):
+        for change in lambda: self.change("one"), (self.directory / "one").touch:
+            self.begin_anew()
+            os.truncate(self.directory / "one", 1 << 40)
+            self.leave(f"{RUN} ./saver one", name="survey")
+            self.leave(f"{RUN} ./saver one", 4, name="survey")
+            change()
+            self.assert_differs(self.shell(f"{RUN} ./saver one", name="survey"), "the file one")
+
+    def test_the_jobs_own_output_is_no_input(self):
+        line = f"{RUN} ./saver one two new"
+        for writes in "two start", "two step", "two end", "two log", "new step", "new end":
+            with self.subTest(writes):
+                self.begin_anew()
+                (self.directory / "new").unlink(missing_ok=True)
+                job = {"name": "survey", "shared": "far", "WRITES": writes}
+                self.leave(line, **job)
+                shutil.rmtree(self.directory / "local")
+                self.leave(f"echo requeued >> {writes[:3]}; {line}", 4, **job)
+                self.assertEqual(self.steps("resumed"), [3])
+                self.change("one")
+                self.assert_differs(self.shell(line, **job), "the file one")
+
+
+class Requeues(SaverTest):
+    def test_a_fresh_start_spares_what_the_job_wrote_before_its_requeue(self):
+        for job, turn in (
+            ("SLURM_JOB_ID", "SLURM_RESTART_COUNT"),
+            ("JOB_ID", "RESTARTED"),
+            ("LSB_JOBID", "LSB_JOBPID"),
+        ):
+            script = {"fresh": 1, "shared": "far", job: 7}
+            self.leave_checkpoint(2, **{**script, job: 6})
+            for step, resumed, more in (3, 0, {}), (4, 3, {turn: 1}), (5, 0, {turn: 1}):
+                self.leave_checkpoint(step, **script, **more)
+                self.assertEqual(self.steps("resumed"), [resumed])
+                shutil.rmtree(self.directory / "local")
+
+    def test_a_requeued_job_with_other_input_is_refused(self):
+        script = {"fresh": 1, "name": "survey", "SLURM_JOB_ID": 7}
+        self.leave_checkpoint(**script)
+        run = self.saver(arguments=["2"], SLURM_RESTART_COUNT=1, **script)
+        self.assertEqual(run.code, 4)
+        self.assertIn("submit it as a new job", run.err)
+        self.assert_finishes(self.saver(SLURM_RESTART_COUNT=2, **script), [3])
+
+    def test_a_job_that_was_asked_to_resume_says_that_it_has_found_nothing(self):
+        for consent in CONSENTS:
+            run = self.saver(**consent)
+            self.assert_finishes(run, [0])
+            self.assertIn("starts from nothing; it has no checkpoint in", run.err)
