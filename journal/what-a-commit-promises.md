@@ -12,7 +12,7 @@
 | Count in the protocol | It would count collectives, files and windows. It would also take a message that has filled an `MPI_Irecv` for received, though the program has not seen it |
 | **Count in the MPI calls** | One addition for each send and each receive, and one sum for each commit |
 
-A receive counts when the program learns that it is done. On MPICH nothing counts, and the first commit says so.
+A receive counts when the program learns that it is done. So does a nonblocking collective, which we had first left out. One-sided operations have no receive, so `begin` completes them instead: refusing would depend on the timing. On MPICH nothing counts, and the first commit says so.
 
 **When to end the job.** We first ended it at the third refusal in a row. A collector that is late at half of all commits would meet that within minutes, though it is well protected. So the limit is 3, and 2 more for each doubling of the checkpoint's number: 23 after 600.
 We had also not thought of short intervals. The tester's own control, a job of 2 s with a checkpoint every 200 ms, was ended. The refusals must now span 10 s too.

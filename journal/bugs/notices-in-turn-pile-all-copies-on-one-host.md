@@ -6,6 +6,6 @@
 
 **Cause.** The holders were chosen among the machines that seemed to stay, even when the job could not go on.
 
-**Fix.** [A commit always uses the usual holders](four-times-the-room-is-too-little.md), and a last one with a shared folder moves no copies.
+**Fix.** [A commit always uses the usual holders](four-times-the-room-is-too-little.md), and moves copies only afterwards. A last one starts its copy to the shared folder first, and does not fail if the move does.
 
-**Test.** `test_a_last_commit_moves_no_copies_if_it_has_a_shared_folder` in `tests/launch/checkpoints/test_commits.py`.
+**Test.** The two tests `test_a_last_commit_...` of `Placement` in `tests/launch/checkpoints/test_commits.py`.

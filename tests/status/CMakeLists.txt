@@ -1,7 +1,11 @@
 sluice_test_program(status_scenes scenes.cpp)
+add_executable(older_job older_job.cpp)
+target_link_libraries(older_job PRIVATE sluice_launch)
+set_target_properties(older_job PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 sluice_job_tests(status Status 2)
 sluice_job_tests(status Silence 4)
+sluice_job_tests(other_release OtherRelease 1)
 sluice_job_tests(fence Fence 2)
 sluice_job_tests(deadlock Deadlock 1)
 sluice_job_tests(deadlock MerelySlow 1)

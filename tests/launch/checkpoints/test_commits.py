@@ -49,11 +49,11 @@ class Messages(Scene, SaverTest):
                 )
 
     def test_open_collectives_fail_a_commit_and_windows_are_saved_whole(self):
-        run = self.play("other-messages")
+        run = self.play("other-messages", under=self.on_small_disk("8m"))
         self.assertEqual((run.code, len(run.said)), (0, 5), run.err)
         for name, outcome in run.said.items():
             self.assertIn("collectives" if name.startswith("early") else "committed", outcome, name)
-        self.assertIn("saved 100000", run.lines())
+        self.assertIn("saved 1", run.lines())
 
     def test_a_job_whose_commits_are_all_refused_ends_early(self):
         run = self.play("late-collector 600", "--restarts", 2)

@@ -149,15 +149,14 @@ void other_messages() {
   commit("late persistent");
   MPI_Request_free(&request);
 
-  // The first leaves at once, and the others wait in a batch.
+  // It takes longer than the ranks need to begin a checkpoint.
+  std::vector<char> field(64 << 20, static_cast<char>(rank));
   MPI_Win window = MPI_WIN_NULL;
-  sum = 0;
-  MPI_Win_create(&sum, sizeof sum, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+  const int bytes = field.size();
+  MPI_Win_create(field.data(), bytes, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
   MPI_Win_fence(0, window);
-  if (rank == 0) usleep(100'000);
-  for (int more = 0; rank == 1 && more < 100'000; ++more)
-    MPI_Accumulate(&one, 1, MPI_INT, 0, 0, 1, MPI_INT, MPI_SUM, window);
-  commit("late window", [&](const fs::path&) { say("saved " + std::to_string(sum)); });
+  if (rank == 1) MPI_Put(field.data(), bytes, MPI_BYTE, 0, 0, bytes, MPI_BYTE, window);
+  commit("late window", [&](const fs::path&) { say("saved " + std::to_string(field.back())); });
   MPI_Win_fence(0, window);
   MPI_Win_free(&window);
 }
@@ -218,7 +217,7 @@ void moved_file() {
 // One handler is replaced for a while, and then leaves by a jump.
 void own_handlers() {
   static sigjmp_buf way_back;
-  static volatile int heard = 0;
+  static int heard = 0;
   const int number = std::stoi(detail);
   std::signal(number, [](int) { siglongjmp(way_back, 1); });
   commit("first");
@@ -228,11 +227,12 @@ void own_handlers() {
   sigaction(number, &meanwhile, &before);
   commit("second");
   sigaction(number, &before, nullptr);
-  for (volatile int time = 0; time < 3; time = time + 1) {
+  static int times = 0;
+  while (times++ < 3) {
     if (sigsetjmp(way_back, 1) == 0) {
       raise(number);
     } else {
-      heard = heard + 1;
+      ++heard;
     }
   }
   say("heard " + std::to_string(heard));

@@ -1,0 +1,23 @@
+// older_job ANSWER: plays the front of a job whose release gives every request that answer.
+#include <sodium.h>
+
+#include <cstdio>
+
+#include "launch/net/door.h"
+#include "launch/status/status_socket.h"
+
+int main(int /*count*/, char** arguments) {
+  using namespace sluice;
+  using namespace sluice::launch;
+  if (sodium_init() < 0) return 1;
+  os::EventLoop loop;
+  std::optional<Door> door;
+  const auto answer = [&](Door::Caller caller, const Message&) {
+    door->connection(caller).send({{kStatusTextKey, arguments[1]}});
+  };
+  door.emplace(loop, listen_for_status("01dca11e", kKeeperOfHost), kLocalKey, 0,
+               Door::Handlers{answer, [](Door::Caller) {}});
+  std::puts("listening");
+  std::fflush(stdout);
+  while (true) loop.run_once(kNever);
+}
