@@ -112,9 +112,11 @@ struct Orders {
   std::int32_t spares_left = 0;
   std::vector<Loss> lost_machines;
   std::set<int> owed_signals;
+  bool may_be_replaced = true;  // so the keeper must keep to its lease, whatever it hears
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Orders, attempt, restarts_used, machine, seed, addresses,
-                                   elapsed_ns, spares, spares_left, lost_machines, owed_signals)
+                                   elapsed_ns, spares, spares_left, lost_machines, owed_signals,
+                                   may_be_replaced)
 
 // For a round of a Survey.
 struct KnockOrders {

@@ -6,6 +6,7 @@
 
 #include "launch/join/join_host.h"
 #include "launch/net/sockets.h"
+#include "launch/process/surroundings.h"
 #include "os/exit_status.h"
 
 namespace sluice::launch {
@@ -176,7 +177,7 @@ void Front::tell_of_slow_start() {
 
 void Front::on_successor(KeeperId keeper, std::int32_t generation) {
   Line& line = switchboard_.line(keeper);
-  line.send(Word::kJob, job_);
+  line.send(Word::kJob, pack(with_folder_as_it_is_now(options_)));
   if (dismissed_with_) return line.send(Word::kDismiss, *dismissed_with_);
   if (controller_.machine_of(keeper)) line.send(Word::kSucceed, whereabouts_[keeper].presence);
   controller_.on_successor(keeper, os::now());
@@ -258,7 +259,8 @@ void Front::begin_attempt() {
                 .spares = options_.spares,
                 .spares_left = controller_.spares_left(),
                 .lost_machines = record.losses,
-                .owed_signals = record.owed_signals};
+                .owed_signals = record.owed_signals,
+                .may_be_replaced = controller_.may_replace_a_machine()};
   AddressBook book(options_.job);
   for (const KeeperId keeper : controller_.roster()) {
     const Whereabouts& where = whereabouts_[keeper];

@@ -4,12 +4,23 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <filesystem>
+
+#include "launch/process/errands.h"
 
 namespace sluice::launch {
 namespace {
 
 namespace fs = std::filesystem;
+
+std::atomic<bool> is_in_fronts_folder = false;
+
+void do_unless_it_hangs(std::function<void()> errand) {
+  Errands work;
+  work.add(std::move(errand));
+  if (!work.are_done_within(std::chrono::seconds(1))) work.abandon();
+}
 
 bool needs_fronts_folder(const RunOptions& options, NodeId machine) {
   for (std::size_t number = 0; number < options.applications.size(); ++number) {
@@ -40,6 +51,31 @@ void note_folder_and_umask(RunOptions& options) {
   umask(options.umask);
 }
 
+RunOptions with_folder_as_it_is_now(RunOptions options) {
+  if (options.directory.empty()) return options;
+  const auto is_same = std::make_shared<std::atomic<bool>>();
+  do_unless_it_hangs([is_same, name = options.directory] {
+    std::error_code missing;
+    *is_same = fs::equivalent(name, ".", missing);
+  });
+  if (*is_same) return options;
+  std::error_code missing;
+  const fs::path now = fs::current_path(missing);
+  options.directory = options.resolved_directory =
+      missing ? options.resolved_directory + " (deleted)" : now.native();
+  return options;
+}
+
+void hold_fronts_folder(const RunOptions& options) {
+  if (options.directory.empty()) return;
+  do_unless_it_hangs([names = std::array{options.directory, options.resolved_directory}] {
+    for (const std::string& folder : names) {
+      is_in_fronts_folder = chdir(folder.c_str()) == 0;
+      if (is_in_fronts_folder || errno != ENOENT) return;
+    }
+  });
+}
+
 void take_on_fronts_surroundings(const RunOptions& options, NodeId machine) {
   for (const std::string& entry : options.inherited) {
     const std::string name = entry.substr(0, entry.find('='));
@@ -49,11 +85,16 @@ void take_on_fronts_surroundings(const RunOptions& options, NodeId machine) {
   if (options.directory.empty()) return;
   umask(options.umask);
   for (const std::string& folder : {options.directory, options.resolved_directory}) {
-    if (chdir(folder.c_str()) == 0) {
+    std::error_code missing;
+    if (is_in_fronts_folder ? fs::equivalent(folder, ".", missing) : chdir(folder.c_str()) == 0) {
       setenv("PWD", folder.c_str(), 1);
       return;
     }
-    if (errno != ENOENT) break;
+    if (!is_in_fronts_folder && errno != ENOENT) break;
+  }
+  if (is_in_fronts_folder) {
+    setenv("PWD", fs::current_path().c_str(), 1);  // it has been renamed
+    return;
   }
   if (needs_fronts_folder(options, machine))
     throw std::system_error(errno, std::generic_category(), "cannot enter " + options.directory);

@@ -13,6 +13,13 @@ bool is_missing_temporary_folder(const std::string& name, const char* value);
 // On the front.
 void note_folder_and_umask(RunOptions& options);
 
+// For a keeper that is started later. The folder's name may since have gone to another.
+RunOptions with_folder_as_it_is_now(RunOptions options);
+
+// In a keeper, so that every attempt has the same folder, whatever becomes of its name. If that
+// fails, or takes over a second, each attempt goes by the name.
+void hold_fronts_folder(const RunOptions& options);
+
 // On a machine. Not in its keeper, which must not wait for a file server.
 void take_on_fronts_surroundings(const RunOptions& options, NodeId machine);
 

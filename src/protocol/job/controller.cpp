@@ -368,8 +368,9 @@ void Controller::judge_silences(Time now) {
     may_restart_ = may_restart();  // since its ranks may still run
     keeper.machine.reset();
     // A keeper that hears hardly any other is more likely the lost one itself.
-    if (grants_leases || 2 * std::ranges::count(was_away_, true) <= std::ssize(was_away_))
-      note_loss(machine);
+    const auto away = std::max(std::ranges::count(was_away_, true),
+                               std::ranges::count(keepers_, now, &Keeper::away_at));
+    if (grants_leases || 2 * away <= std::ssize(keepers_)) note_loss(machine);
   }
 }
 

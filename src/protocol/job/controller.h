@@ -133,6 +133,11 @@ class Controller {
   const std::vector<KeeperId>& roster() const { return record_.roster; }
   const std::vector<Loss>& losses() const { return record_.losses; }
   bool may_restart() const;
+  // Whether another attempt could follow this one without one of its keepers.
+  bool may_replace_a_machine() const {
+    return may_restart() &&
+           (config_.spares > 0 || config_.may_hosts_return || config_.may_hosts_be_added);
+  }
   bool is_running() const { return is_running_; }
   bool is_sound() const { return is_running_ && outcome_.kind != Outcome::Kind::kFailed; }
   // Its place in the attempt that is running, unless it has ended there or has been given up.

@@ -50,6 +50,7 @@ class Lease {
     SilenceLimit limit;
     bool may_restart = false;
     bool is_remote = false;
+    bool may_be_replaced = false;  // as the orders of the attempt have it
   };
 
   void set_terms(const Terms& terms) { terms_ = terms; }
@@ -58,8 +59,12 @@ class Lease {
   void on_turn(bool has_ranks, Time now) {
     if (!has_ranks || now < end()) ran_at_ = now;
   }
-  // For a time before which the front is known to begin no other attempt.
-  void stretch_to(Time time) { no_restart_before_ = time; }
+  // A front that has passed on the user's stop begins no other attempt.
+  void on_users_stop(Time grace_ends_at) { no_restart_before_ = grace_ends_at; }
+  // After our host's own SIGTERM. The front may only be behind a firewall.
+  void on_fronts_seeming_death(Time grace_ends_at) {
+    if (!terms_.may_be_replaced) no_restart_before_ = grace_ends_at;
+  }
 
   Time end() const {
     if (terms_.may_restart)

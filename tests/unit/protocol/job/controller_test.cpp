@@ -72,6 +72,35 @@ TEST(Controller, AMachineThatIsBackAfterACutKeepsItsLease) {
   EXPECT_EQ(second_of_restart(17, 100), 125);
 }
 
+TEST(Controller, OneThatIsCutOffAfterACrashDoesNotTakeAllOthersForLost) {
+  QuietPort port;
+  Controller lowest({.post = Controller::Post::kLowestKeeper, .machines = 4, .restarts = 1}, port,
+                    Time{});
+  lowest.take_over({.attempt = 0, .roster = {0, 1, 2, 3}}, Time{});
+  lowest.on_ended(0, Outcome::of({.cause = "killed", .blame = Blame::on_rank()}));
+  for (Time now{}; now < Time{} + std::chrono::seconds(30); now += kPulseInterval) {
+    lowest.on_heard(0, now);
+    lowest.advance(now);
+  }
+  EXPECT_FALSE(lowest.is_running());
+  EXPECT_TRUE(lowest.losses().empty());
+}
+
+TEST(Controller, MayReplaceAMachineWhereverAnotherHostCouldCome) {
+  for (int ways = 0; ways < 16; ++ways) {
+    QuietPort port;
+    const Controller front({.spares = ways & 1,
+                            .restarts = ways / 8,
+                            .may_hosts_return = (ways & 2) != 0,
+                            .may_hosts_be_added = (ways & 4) != 0},
+                           port, Time{});
+    Lease lease;
+    lease.set_terms({.may_restart = true, .may_be_replaced = front.may_replace_a_machine()});
+    lease.on_fronts_seeming_death(Time{} + std::chrono::hours(1));
+    EXPECT_EQ(lease.end() == Time{} + short_lease_term({}), ways > 8) << ways;
+  }
+}
+
 TEST(Controller, DoesNotAskForTheRerunOfAJobThatMayStillRun) {
   QuietPort port;
   Controller front({.machines = 1, .silence_limit = {}}, port, Time{});
