@@ -68,7 +68,11 @@ void post_deadline(Time at) {
 }
 
 void post_user_signal(int signal) {
-  if (desk) ++(signal == SIGUSR1 ? desk->sigusr1s : desk->sigusr2s);
+  if (!desk) return;
+  ++(signal == SIGUSR1 ? desk->sigusr1s : desk->sigusr2s);
+  // The library cannot see what it does to a program that writes its result after MPI_Finalize.
+  auto finished = Desk::Work::kFinished;
+  desk->work.compare_exchange_strong(finished, Desk::Work::kUnfinished);
 }
 
 const Desk* checkpoint_desk() { return desk; }

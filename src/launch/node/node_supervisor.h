@@ -74,6 +74,7 @@ class NodeSupervisor {
   void tell_watchers(int exit_code);
   RanksAccount account() const;  // of the requests to stop
   bool has_all_links() const;
+  bool have_ranks_ended() const { return ranks_ended_at_ != kNever; }
 
   UserSignals& user_signals() { return user_signals_; }
 

@@ -48,7 +48,15 @@ void OwnMachine::give_account() {
 }
 
 void OwnMachine::on_interrupt(int signal) {
-  has_had_sigterm_ |= signal == SIGTERM;
+  const bool is_first_sigterm = signal == SIGTERM && !std::exchange(has_had_sigterm_, true);
+  // It stops nobody here, so it must not end the ranks of other machines. A second one does.
+  if (is_first_sigterm && !outcome_ && options_.job.shape.nodes > 1 &&
+      supervisor_.have_ranks_ended()) {
+    has_put_off_sigterm_ = true;
+    return supervisor_.interrupt(SIGTERM);
+  }
+  if (std::exchange(has_put_off_sigterm_, false))
+    controller_.on_interrupt(SIGTERM, interruption_cause(SIGTERM), os::now());
   controller_.on_interrupt(signal, interruption_cause(signal), os::now());
 }
 

@@ -42,6 +42,7 @@ class OwnMachine : private Overseer, private Controller::Port {
   std::optional<JobFailure> failure_;
   std::optional<Outcome> outcome_;
   bool has_had_sigterm_ = false;
+  bool has_put_off_sigterm_ = false;
   bool is_user_waiting_ = false;
   NodeSupervisor supervisor_;
 };

@@ -105,6 +105,38 @@ void stand_in_for_exits() {
   while (!os::visit_new_files(files_seen, rebind_exits)) continue;
 }
 
+struct sigaction programs_sigterm {};
+std::atomic<pid_t> finalized_rank = 0;
+
+void note_sigterm() {
+  if (finalized_rank.load() != getpid()) return;
+  code_if_cut_short.store(os::exit_code_for_signal(SIGTERM));
+  cut_short.store(getpid());
+}
+
+// The agent leaves at MPI_Finalize, and the program may be asked to stop as it writes its result.
+// Our handler is of the same kind as the program's, which may save and restore it.
+void watch_programs_sigterm() {
+  struct sigaction action {};
+  sigaction(SIGTERM, nullptr, &action);
+  if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN ||
+      finalized_rank.exchange(getpid()) != 0)
+    return;
+  programs_sigterm = action;
+  if ((action.sa_flags & SA_SIGINFO) != 0) {
+    action.sa_sigaction = [](int signal, siginfo_t* info, void* context) {
+      note_sigterm();
+      programs_sigterm.sa_sigaction(signal, info, context);
+    };
+  } else {
+    action.sa_handler = [](int signal) {
+      note_sigterm();
+      programs_sigterm.sa_handler(signal);
+    };
+  }
+  sigaction(SIGTERM, &action, nullptr);
+}
+
 }  // namespace
 
 ExitCodeGuard::ExitCodeGuard(const Attachment& attachment) {
@@ -118,6 +150,8 @@ ExitCodeGuard::~ExitCodeGuard() {
   if (const int code = attachment ? attachment->agent_line()->code_if_cut_short() : 0) {
     code_if_cut_short.store(code);
     cut_short.store(getpid());
+  } else if (attachment) {
+    watch_programs_sigterm();
   }
   // It runs as soon as the handler that has called MPI_Finalize returns.
   if (has_corrected_quick_exit.load()) on_quick_exit(take_back_correction_of_quick_exit);

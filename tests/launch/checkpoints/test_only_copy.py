@@ -25,9 +25,9 @@ class Table(SaverTest):
     def begin(self, machines, spares):
         (self.directory / "loaded").touch()
         self.machines = machines
-        self.jobs = self.launch(
-            machines, machines + spares, ("-n", machines, "--restarts", 3, "--spares", spares, *LOADS),
-            self.variables(UNTIL="stop", EVERY=3, local="/run/disk"))
+        line = "-n", machines, "--restarts", 3, "--spares", spares, *LOADS
+        self.jobs = self.launch(machines, machines + spares, line,
+                                self.variables(UNTIL="stop", EVERY=3, local="/run/disk"))
         self.wait_for("committed", machines)
 
     def drain(self, host):
@@ -44,14 +44,14 @@ class Table(SaverTest):
         self.assertEqual(self.jobs[-1].code, 0, self.jobs[-1].err)
         resumed = {attempt: int(step) for attempt, _, step in self.events("resumed")}
         for attempt, _, step in self.events("committed"):
-            self.assertTrue(all(int(step) <= at for later, at in resumed.items() if later > attempt))
+            later = [at for number, at in resumed.items() if number > attempt]
+            self.assertTrue(all(int(step) <= at for at in later))
 
     def check_second_holder_waits(self):
         self.begin(4, 2)
         (self.directory / "loaded").unlink()
         # A commit for the first drain gives its pieces two more copies. This one's ranks make none.
-        processes.send_signal([pid for pid, name in self.processes_on(0).items() if name == "saver"],
-                              signal.SIGSTOP)
+        processes.send_signal([self.ranks()[0]], signal.SIGSTOP)
         self.assert_succeeds(self.drain(0))
         second = self.drain(2)
         wait_until(lambda: "waits" in second.out or second.process.poll() is not None, "an answer")
@@ -115,9 +115,9 @@ class OverSsh(Table, ssh_hosts.SshTest):
 class UnderJoin(Table, ssh_hosts.HostsTest):
     def launch(self, machines, hosts, line, env):
         own_disk = 'mkdir -p disk.$0 && mount --bind disk.$0 /run && exec "$@"'
-        return [self.start_command(*self.network.on(host), "unshare", "--mount", "sh", "-c", own_disk,
-                                   host, SLUICE, "run", "--nodes", machines, "--node-id", host,
-                                   "--join", f"{network.address(0)}:7000", "--job-name", "one", *line,
+        join = "--nodes", machines, "--join", f"{network.address(0)}:7000", "--job-name", "one"
+        return [self.start_command(*self.network.on(host), "unshare", "--mount", "sh", "-c",
+                                   own_disk, host, SLUICE, "run", "--node-id", host, *join, *line,
                                    env={**env, "SLUICE_SECRET": SECRET})
                 for host in range(hosts)]
 

@@ -141,6 +141,7 @@ class Running(ssh_hosts.SshTest):
         run.wait_ready(3)
         os.kill(run.pid, signal.SIGTERM)
         self.assertEqual((run.code, len(run.lines("checkpoint"))), (143, 3), run.err)
+        self.assertIn("ended in good order", run.err)
 
     def test_input_and_output_pass_unchanged_though_their_connections_are_reset(self):
         data = random.Random(1).randbytes(4 << 20)

@@ -51,8 +51,11 @@ class OwnLines(LaunchTest):
         run = self.finish_behind_a_stalled_reader()
         lines = run.process.communicate()[0].splitlines()
         self.assertEqual((run.code, sum(map(bytes.isdigit, lines))), (143, 16000))
+        self.assertIn(b"ended in good order", b"".join(lines))
+        self.assertNotIn(b"job-fatal", b"".join(lines))
 
     def test_a_second_signal_ends_that_wait(self):
         run = self.finish_behind_a_stalled_reader()
         run.process.send_signal(signal.SIGTERM)
-        self.assertNotEqual(run.code, 0)
+        self.assertEqual(run.code, 143)  # though nobody reads
+        self.assertLess(sum(map(bytes.isdigit, run.process.stdout.read().splitlines())), 16000)

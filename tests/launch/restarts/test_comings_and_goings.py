@@ -96,6 +96,8 @@ class Table:
         self.assert_succeeds(self.type_on(2, "stop"))
         self.assertEqual(([run.code for run in self.jobs], self.printed("saved")),
                          ([143] * len(self.jobs), 2), self.said())
+        self.assertIn("ended in good order", self.said())
+        self.assertNotIn("job-fatal", self.said())
         self.assertEqual((self.report()["attempts"], self.report()["lost_machines"]), (1, []))
 
     def check_stop_without_a_handler(self):
@@ -259,6 +261,7 @@ class WithoutRestarts(LaunchTest):
                 self.assert_succeeds(self.command("stop"))
                 self.assertEqual([run.code for run in runs], [143] * len(runs), runs[0].err)
                 self.assertEqual(sum(len(run.lines("saved")) for run in runs), saved)
+                self.assertEqual("ended in good order" in runs[0].err, saved > 0, runs[0].err)
         self.assert_refused(self.command("stop"), "no job")
 
     def test_a_stop_at_the_joins_port(self):
@@ -268,6 +271,7 @@ class WithoutRestarts(LaunchTest):
         self.await_ranks(runs)
         self.assert_succeeds(self.command("stop", "--join", f"127.0.0.1:{port}"))
         self.assertEqual([(run.code, run.lines("saved")) for run in runs], [(143, ["saved"])] * 3)
+        self.assertTrue(all("ended in good order" in run.err for run in runs))
         self.assertEqual(json.loads((self.directory / "report").read_text())["lost_machines"], [])
 
     def test_a_stop_under_another_launcher(self):
@@ -276,3 +280,4 @@ class WithoutRestarts(LaunchTest):
         self.await_ranks([run])
         self.assert_succeeds(self.command("stop"))
         self.assertEqual((run.code, run.lines("saved")), (143, ["saved"] * 3), run.err)
+        self.assertIn("ended in good order", run.err)

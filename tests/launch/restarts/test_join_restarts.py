@@ -170,4 +170,5 @@ class Rules(LaunchTest):
             run.wait_ready(1)
         processes.send_signal([run.pid for run in runs[:2]], signal.SIGTERM)
         self.assertEqual(self.ending(runs), ([143] * 3, 1))
+        self.assertTrue(all("ended in good order" in run.err for run in runs))
         self.assertEqual([len(run.lines("checkpoint")) for run in runs], [1, 1, 0])

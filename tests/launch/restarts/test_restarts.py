@@ -168,6 +168,7 @@ class Rules(LaunchTest):
         processes.send_signal(processes.descendants(run.pid), signal.SIGTERM)
         self.assertEqual((run.code, len(run.lines("ready")), len(run.lines("checkpoint"))),
                          (143, 2, 2), run.err)
+        self.assertIn("ended in good order", run.err)
 
     def test_a_stranger_that_has_got_a_lost_ranks_id_is_left_alone(self):
         run = self.start("-n", 2, "--local-nodes", 2, "--restarts", 1, "--spares", 1,

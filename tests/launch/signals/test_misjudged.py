@@ -43,6 +43,7 @@ class Misjudged(LaunchTest):
                 os.kill(run.pid, signal.SIGTERM)
                 wait_until(lambda: program.process.poll() is not None or run.process.poll(), "an end")
         self.assertEqual((run.code, len(program.lines("checkpoint "))), (143, 1), run.err)
+        self.assertIn("ended in good order", run.err)
 
     def test_a_program_beside_an_mpi_helper_with_the_same_id_gets_its_signal(self):
         script = (f'"$@" sh -c "{until("go")}; exec {subject()} checkpoint" & program=$!; '
@@ -55,3 +56,4 @@ class Misjudged(LaunchTest):
         run.wait_ready(1)
         os.kill(run.pid, signal.SIGTERM)
         self.assertEqual((run.code, len(run.lines("checkpoint "))), (143, 1), run.err)
+        self.assertIn("ended in good order", run.err)

@@ -137,6 +137,7 @@ class OverSsh(Table, ssh_hosts.SshTest):
         here = set(self.processes()) - {*self.processes_on(0), *self.processes_on(1)}
         processes.send_signal(here, signal.SIGTERM)
         self.assertEqual((run.code, run.lines("saved")), (143, ["saved"] * 2), run.err)
+        self.assertIn("ended in good order", run.err)
 
     def test_the_shutdown_of_the_last_host_that_is_left_is_no_success(self):
         hosts = ",".join(map(network.address, range(2)))
@@ -325,6 +326,7 @@ class UnderSlurm(slurm.SlurmTest):
         processes.send_signal(spares(), signal.SIGKILL)
         network.run("scancel", "--partition=all", "--signal=TERM")
         self.assertEqual((run.code, run.lines("saved")), (143, ["saved"]), run.err)
+        self.assertIn("ended in good order", run.err)
         self.assertEqual(json.loads((self.directory / "report").read_text())["lost_machines"], [])
         wait_until(lambda: not self.processes(), "the job to leave")
 
