@@ -115,6 +115,28 @@ class OtherInterfaces(InFolder):
                     self.build(compiler, source.read_text(), f"-I{SOURCE}/tests/mpi"), ranks=4
                 )
 
+    def test_every_datatype_is_padded_to_its_alignment(self):
+        text = """#include <mpi.h>
+            #include <stdio.h>
+            int main(void) {
+              MPI_Datatype types[4];
+              MPI_Aint places[] = {0, 12}, lower, extent;
+              int ones[] = {1, 1};
+              MPI_Init(NULL, NULL);
+              MPI_Type_create_hvector(2, 1, 12, MPI_DOUBLE, &types[0]);
+              MPI_Type_create_hindexed(2, ones, places, MPI_DOUBLE, &types[1]);
+              MPI_Type_create_hindexed_block(2, 1, places, MPI_DOUBLE, &types[2]);
+              MPI_Type_create_resized(types[0], 0, 20, &types[3]);
+              for (int at = 0; at < 4; ++at) {
+                MPI_Type_get_extent(types[at], &lower, &extent);
+                printf("%ld\\n", (long)extent);
+              }
+              return MPI_Finalize();
+            }"""
+        for compiler in COMPILERS:
+            job = self.run_job(self.build(compiler, text), ranks=1)
+            self.assertEqual(job.stdout.split(), ["24", "24", "24", "20"], compiler)
+
     def test_checkpoints_pass_the_layer_by(self):
         text = """#include <mpi.h>
             #include <stdio.h>

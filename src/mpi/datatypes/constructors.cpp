@@ -3,6 +3,9 @@
 #include "mpi/datatypes/recipe_shape.h"
 #include "mpi/entry.h"
 
+// See abi/entries.cpp.
+extern "C" [[gnu::weak, gnu::visibility("default")]] const bool sluice_layer_is_first;
+
 namespace sluice::mpi {
 namespace {
 
@@ -43,7 +46,9 @@ int create_type(const char* function, int combiner, MPI_Datatype* result,
     Recorder arguments(combiner, std::is_same_v<Count, MPI_Count>);
     describe(arguments);
     TypeRecipe recipe = arguments.finish();
-    TypeShape shape = shape_of(recipe, recipe.types, Padding::kNative);
+    // The standard and Open MPI pad every type. Programs for MPICH may count on it not to.
+    const Padding padding = &sluice_layer_is_first ? Padding::kOfAll : Padding::kOfStructs;
+    TypeShape shape = shape_of(recipe, recipe.types, padding);
     *result = Datatype::create(std::move(shape), std::move(recipe))->give_to_program();
   });
 }

@@ -169,11 +169,12 @@ TypeShape shape_of(const TypeRecipe& recipe, std::span<const Ref<Datatype>> type
     }
     case MPI_COMBINER_STRUCT:
       add_blocks(builder, arguments, recipe.combiner, types);
-      if (padding == Padding::kNative) builder.pad_like_a_struct();
+      if (padding == Padding::kOfStructs) builder.pad_like_a_struct();
       break;
     default:
       add_blocks(builder, arguments, recipe.combiner, types);
   }
+  if (padding == Padding::kOfAll) builder.pad_like_a_struct();
   return builder.finish();
 }
 

@@ -11,7 +11,7 @@ import unittest
 from pathlib import Path
 
 from guests import PATIENCE_SECONDS, boot_pair
-from job_test import SLUICE, scratch_folder
+from job_test import BUILD, SLUICE, scratch_folder
 from processes import wait_until
 
 RANKS = 4
@@ -92,6 +92,27 @@ class Guests(unittest.TestCase):
         events = job.events()
         self.assertGreater(events["max"], 100)
         self.assertEqual(events["oom_kill"], 0)
+
+    def test_checkpoints_that_outgrow_the_limit_fail_and_kill_nobody(self):
+        """With these sizes all fit; the second one's files do not; and the first one's copies."""
+        for megabytes, committed in (2, 3), (14, 1), (24, 0):
+            name = f"saver-{megabytes}"
+            folder, cgroup = guests[0].shared / name, f"{CGROUPS}/{name}"
+            folder.mkdir()
+            for guest in guests:
+                guest.run(f"mkdir -p {cgroup} /dev/shm; mount -t tmpfs -o size=1g none /dev/shm")
+            guests[1].run(f"echo 110M > {cgroup}/memory.max")
+            launchers = [guest.start(
+                f"echo $$ > {cgroup}/cgroup.procs; mkdir {folder}/{guest.number}; "
+                f"cd {folder}/{guest.number}; BYTES={megabytes << 20} STEPS=3 "
+                f"SLUICE_SECRET=only-these-two-guests {SLUICE} run -n {RANKS} --nodes 2 "
+                f"--node-id {guest.number} --join {guests[0].address}:7000 --job-name test "
+                f"--pool 1M {BUILD}/tests/saver") for guest in guests]
+            self.assertEqual([each.wait() for each in launchers], [0, 0], launchers[0].output)
+            self.assertIn("oom_kill 0", guests[1].run(f"cat {cgroup}/memory.events"))
+            record = (folder / "0/record").read_text()
+            self.assertEqual((record.count("0 0 committed"), record.count("0 0 failed")),
+                             (committed, 3 - committed), record)
 
     def test_the_killer_takes_a_rank(self):
         for launcher in self.run_out_of_memory("--newest habits").launchers:
