@@ -7,8 +7,8 @@
 
 namespace sluice::mpi {
 
-// Whether a struct's extent is rounded up to the alignment of its members, as a compiler's is.
-enum class Padding : bool { kNone, kOfStructs, kOfAll };
+// Which types have their extent rounded up to their members' alignment, as a compiler's structs do.
+enum class Padding : std::uint8_t { kNone, kOfStructs, kOfAll };
 
 // `types` stand in for the recipe's own, so that the same recipe can also lay out a type in a file
 // whose numbers have other sizes. Fails if the arguments are invalid.

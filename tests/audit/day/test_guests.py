@@ -95,8 +95,8 @@ class Guests(unittest.TestCase):
 
     def test_checkpoints_that_outgrow_the_limit_fail_and_kill_nobody(self):
         """With these sizes all fit; the second one's files do not; and the first one's copies."""
-        for megabytes, committed in (2, 3), (14, 1), (24, 0):
-            name = f"saver-{megabytes}"
+        for megabytes, committed in (2, 3), (20, 1), (32, 0):
+            name = f"commits-{megabytes}"
             folder, cgroup = guests[0].shared / name, f"{CGROUPS}/{name}"
             folder.mkdir()
             for guest in guests:
@@ -104,15 +104,16 @@ class Guests(unittest.TestCase):
             guests[1].run(f"echo 110M > {cgroup}/memory.max")
             launchers = [guest.start(
                 f"echo $$ > {cgroup}/cgroup.procs; mkdir {folder}/{guest.number}; "
-                f"cd {folder}/{guest.number}; BYTES={megabytes << 20} STEPS=3 "
+                f"cd {folder}/{guest.number}; SCENE='large {megabytes}' "
                 f"SLUICE_SECRET=only-these-two-guests {SLUICE} run -n {RANKS} --nodes 2 "
                 f"--node-id {guest.number} --join {guests[0].address}:7000 --job-name test "
-                f"--pool 1M {BUILD}/tests/saver") for guest in guests]
+                f"--pool 1M {BUILD}/tests/committer") for guest in guests]
             self.assertEqual([each.wait() for each in launchers], [0, 0], launchers[0].output)
             self.assertIn("oom_kill 0", guests[1].run(f"cat {cgroup}/memory.events"))
-            record = (folder / "0/record").read_text()
-            self.assertEqual((record.count("0 0 committed"), record.count("0 0 failed")),
-                             (committed, 3 - committed), record)
+            outcomes = [line for line in launchers[0].output.splitlines() if line[:5] == "step:"]
+            self.assertEqual(outcomes[:committed], ["step: committed"] * committed)
+            self.assertEqual(["more of memory" in line for line in outcomes[committed:]],
+                             [True] * (3 - committed), outcomes)
 
     def test_the_killer_takes_a_rank(self):
         for launcher in self.run_out_of_memory("--newest habits").launchers:

@@ -259,6 +259,16 @@ void own_signal() {
   for (int more = 0; more < 3; ++more) commit("after");
 }
 
+// So many MiB, with no copy in the program's own memory.
+void large() {
+  for (int step = 0; step < 3; ++step) {
+    commit("step", [](const fs::path& folder) {
+      std::ofstream file(folder / "field");
+      for (int left = std::stoi(detail); left > 0; --left) file << std::string(1 << 20, 'l');
+    });
+  }
+}
+
 void hang() {
   for (int step = 0; step < 3; ++step) {
     if (rank == 0 && std::to_string(step) == detail) std::ofstream("hang").flush();
@@ -277,6 +287,7 @@ const std::map<std::string, std::function<void()>> kScenes{
     {"filled-disk", filled_disk},
     {"file-size-limit", file_size_limit},
     {"signal", own_signal},
+    {"large", large},
     {"hang", hang},
     {"plain", [] { commit("plain"); }},
     {"syncs", [] { lists_syncs = true, commit("synced"); }},
