@@ -33,7 +33,7 @@ int on_finalize(MPI_Comm, int, void*, void*) try {
 }
 
 void on_process_exit() {
-  if (getpid() == rank_process) trouble_of([] { checkpoints->on_exit(); });
+  if (getpid() == rank_process) trouble_of([] { checkpoints->mark_new_outputs(); });
 }
 
 void start() {

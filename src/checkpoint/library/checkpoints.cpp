@@ -108,6 +108,7 @@ bool Checkpoints::is_due() {
 
 void Checkpoints::vote() {
   catch_signals();
+  if (job_.inputs.may_have_new_outputs()) mark_new_outputs();
   const Duration step = pace_.begin_vote(os::now());
   if (const std::optional<Ballot> result = votes_.finish()) count(*result);
   if (is_due_) return;
@@ -391,6 +392,7 @@ void Checkpoints::end_commit() {
 
 // The next run may have none of these machines, so the newest checkpoint is shared too.
 void Checkpoints::on_finalize() {
+  mark_new_outputs();
   if (job_.desk && job_.is_first_on_machine()) job_.desk->work = Desk::Work::kUnfinished;
   Ballot own = ballot();
   own.finalizing_rank = team_.rank();
@@ -448,14 +450,17 @@ void Checkpoints::leave_end_to_user() const {
 
 // Most programs write their result after their last commit, and a rerun must not take it for an
 // input that has changed.
-void Checkpoints::on_exit() {
+void Checkpoints::mark_new_outputs() {
   if (!has_restored_ || !job_.ledger.newest.is_checkpoint()) return;
   for (const std::uint64_t key : job_.inputs.find_new_outputs()) {
     const Mark mark{job_.ledger.newest.lineage, key};
     trouble_of([&] { job_.local.put(MarkKind::kOutput, mark); });
     trouble_of([&] {
-      if (sharing_)
-        sharing_->reach([mark](const Shelf& there) { there.put(MarkKind::kOutput, mark); });
+      if (!sharing_) return;
+      Chore(job_.settings.shared, std::chrono::seconds(2))
+          .run([mark, there = sharing_->shelf().path()] {
+            Shelf(there).put(MarkKind::kOutput, mark);
+          });
     });
   }
 }

@@ -16,7 +16,7 @@ class Checkpoints {
   void commit();
 
   void on_finalize();
-  void on_exit();
+  void mark_new_outputs();
 
  private:
   // What the job has been told, as far as a commit has answered it.

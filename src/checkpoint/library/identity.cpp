@@ -2,20 +2,18 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
 #include <set>
 #include <sstream>
 
+#include "checkpoint/library/other_launcher.h"
 #include "checkpoint/library/settings.h"
 #include "checkpoint/store/checksum.h"
 #include "checkpoint/store/desk.h"
 #include "checkpoint/store/fingerprint.h"
 #include "checkpoint/store/shelf.h"
-#include "os/ancestors.h"
-#include "os/process_state.h"
 
 namespace sluice::checkpoint {
 namespace {
@@ -89,20 +87,16 @@ BatchJob own_batch_job() {
 
 // The ranks get only a pipe from it, so it is seen on the machine where the launcher runs.
 std::vector<Surroundings> look_at_other_launcher() {
-  for (const pid_t ancestor : os::ancestors_of(getpid())) {
-    const std::string name = os::name_of(ancestor);
-    if (!name.starts_with("mpiexec") && !name.starts_with("mpirun") && !name.ends_with("rterun"))
-      continue;
-    const Path process = fmt::format("/proc/{}", ancestor);
-    Surroundings found{.input = fingerprint_of_file(process / "fd/0")};
-    std::error_code has_no_name;  // as the file of the shell's `<<` has not
-    if (found.input != kNoFile)
-      found.name_of_input = fingerprint_of_text(canonical(process / "fd/0", has_no_name).native());
-    if (const Path folder = canonical(process / "cwd", has_no_name); !folder.empty())
-      found.folder = fingerprint_of_text(folder.native());
-    return {found};
-  }
-  return {};
+  const pid_t launcher = find_other_launcher();
+  if (launcher == 0) return {};
+  const Path process = fmt::format("/proc/{}", launcher);
+  Surroundings found{.input = fingerprint_of_file(process / "fd/0")};
+  std::error_code has_no_name;  // as the file of the shell's `<<` has not
+  if (found.input != kNoFile)
+    found.name_of_input = fingerprint_of_text(canonical(process / "fd/0", has_no_name).native());
+  if (const Path folder = canonical(process / "cwd", has_no_name); !folder.empty())
+    found.folder = fingerprint_of_text(folder.native());
+  return {found};
 }
 
 // What `sluice run` would have put into its own digest. It is empty for most jobs.

@@ -8,6 +8,7 @@
 #include <map>
 #include <sstream>
 
+#include "checkpoint/library/file_events.h"
 #include "checkpoint/library/settings.h"
 #include "checkpoint/store/chore.h"
 #include "checkpoint/store/fingerprint.h"
@@ -15,7 +16,6 @@
 namespace sluice::checkpoint {
 namespace {
 
-constexpr std::string_view kFilePrefix = "the file ";
 constexpr const char* kLaunchersProgram = "the wrapper";
 
 std::vector<std::string> split(const std::string& text, char end) {
@@ -68,7 +68,7 @@ Command look_at(const std::vector<std::string>& words, bool is_launchers) {
   Command command{fingerprint_of_words(arguments)};
   const auto add = [&](std::string name, const Path& path, bool is_program) {
     std::error_code has_no_folder;
-    NamedFile file{std::move(name), absolute(path, has_no_folder), is_program};
+    NamedFile file{std::move(name), absolute(path, has_no_folder), is_program, is_program};
     file.state = state_of(file.path, std::chrono::seconds(2));
     if (!file.state || file.state->exists) command.files.push_back(std::move(file));
   };
@@ -79,19 +79,40 @@ Command look_at(const std::vector<std::string>& words, bool is_launchers) {
   paths.erase("");
   for (const std::string& path : paths) {
     const bool is_script = path.ends_with(".py") || path.ends_with(".sh");
-    add(std::string(is_script ? "the program " : kFilePrefix) + path, path, is_script);
+    add((is_script ? "the program " : "the file ") + path, path, is_script);
   }
   return command;
 }
 
+// A user has only 128 queues of events on a host, and each gets the events of all processes.
+bool is_first_here() {
+  for (const char* name : {"MPI_LOCALRANKID", "OMPI_COMM_WORLD_LOCAL_RANK", "SLURM_LOCALID"}) {
+    if (!variable(name).empty()) return variable(name) == "0";
+  }
+  return true;
+}
+
 struct Start {
-  Command own = look_at(own_command(), false);
-  Command launchers = look_at(split(variable(kWordsVariable), kEndOfWord), true);
+  Start() {
+    constexpr std::size_t kMostWatches = 64;
+    std::set<std::string> names;
+    for (const Command* command : {&own, &launchers}) {
+      for (const NamedFile& file : command->files) {
+        if (is_first_here() && file.state && !file.is_program && names.size() < kMostWatches &&
+            names.insert(file.name).second)
+          events.watch(file.path, key_of(file.name));
+      }
+    }
+  }
+
+  const Command own = look_at(own_command(), false);
+  const Command launchers = look_at(split(variable(kWordsVariable), kEndOfWord), true);
+  FileEvents events;
 };
 
 // Before the program can change its folder, its arguments or its outputs.
-const Start& start() {
-  static const Start* const start = new Start;
+Start& start() {
+  static auto* const start = new Start;
   return *start;
 }
 
@@ -99,16 +120,17 @@ const Start& start() {
   trouble_of([] { start(); });
 }
 
-// Fortran opens even its inputs for both reading and writing.
-std::set<Path> files_open_only_for_writing() {
-  std::set<Path> paths;
+// With their modes.
+std::map<Path, int> files_open_for_writing() {
+  std::map<Path, int> files;
   for (const std::string& number : names_in("/proc/self/fd")) {
     const int flags = fcntl(std::stoi(number), F_GETFL);
+    if (flags < 0 || (flags & O_ACCMODE) == O_RDONLY) continue;
     std::error_code is_closed;
-    if (flags >= 0 && ((flags & O_ACCMODE) == O_WRONLY || (flags & O_APPEND) != 0))
-      paths.insert(std::filesystem::read_symlink("/proc/self/fd/" + number, is_closed));
+    files[std::filesystem::read_symlink("/proc/self/fd/" + number, is_closed)] =
+        (flags & O_APPEND) != 0 ? O_WRONLY : flags & O_ACCMODE;
   }
-  return paths;
+  return files;
 }
 
 void note_outputs(Inputs& inputs, const std::set<std::uint64_t>& outputs) {
@@ -123,11 +145,8 @@ std::uint64_t key_of(const std::string& name_of_input) {
   return fingerprint_of_text(name_of_input);
 }
 
-bool may_become_an_output(const std::string& name_of_input) {
-  return name_of_input.starts_with(kFilePrefix);
-}
-
-InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under_sluice_run)
+InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under_sluice_run,
+                       NodeId machine)
     : team_(team), files_(start().own.files) {
   const Duration patience = patience_for(team.size());
   std::set<std::string> names;
@@ -135,8 +154,8 @@ InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under
   for (const NamedFile& each : start().launchers.files) {
     if (is_under_sluice_run && !names.contains(each.name)) files_.push_back(each);
   }
-  const NamedFile program{"the program", "/proc/self/exe", true,
-                          state_of("/proc/self/exe", patience)};
+  const NamedFile program{
+      "the program", "/proc/self/exe", true, true, false, state_of("/proc/self/exe", patience)};
   std::erase_if(files_, [&](const NamedFile& each) {
     return each.name == kLaunchersProgram && each.state == program.state;
   });
@@ -159,12 +178,29 @@ InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under
   present_.push_back({"the arguments", start().own.arguments});
   const std::size_t first_file = present_.size();
   for (const NamedFile& file : files_) present_.push_back({file.name});
-  agree_on_outputs(find_new_outputs());
+  agree_on_outputs();  // a rank may have written before its machine's watch began
+  share_watches(machine);
   const std::vector<std::uint64_t> found = fingerprints();
+  start().events.skip_reads();
   for (std::size_t at = first_file, next = 0; at < present_.size(); ++at) {
     if (!outputs_.contains(key_of(present_[at].name))) present_[at].digest = found.at(next++);
   }
   record_ = present_;
+}
+
+void InputWatch::share_watches(NodeId machine) {
+  struct Watch {
+    std::uint64_t key;
+    std::int64_t machine;
+  };
+  std::vector<Watch> own;
+  for (const std::uint64_t key : start().events.watched()) own.push_back({key, machine});
+  std::set<std::uint64_t> here;
+  for (const Watch& each : team_.gather(own)) {
+    if (each.machine == machine) here.insert(each.key);
+  }
+  for (const Watch& each : own) here.erase(each.key);
+  for (NamedFile& file : files_) file.is_watched_by_another = here.contains(key_of(file.name));
 }
 
 // Most files are the same for thousands of ranks, so one of those reads each for all. Ranks with
@@ -213,32 +249,63 @@ std::vector<std::uint64_t> InputWatch::fingerprints() const {
   return found;
 }
 
+bool InputWatch::may_have_new_outputs() { return start().events.catch_up(); }
+
 std::vector<std::uint64_t> InputWatch::find_new_outputs() {
   std::vector<std::uint64_t> keys;
   if (std::ranges::all_of(files_, &NamedFile::is_program)) return keys;
-  std::set<Path> written;
-  trouble_of([&] { written = files_open_only_for_writing(); });
+  FileEvents& events = start().events;
+  events.catch_up();
+  const std::vector<std::uint64_t> watched = events.watched();
+  std::map<Path, int> open;
+  trouble_of([&] { open = files_open_for_writing(); });
+  bool is_server_silent = false;
   for (NamedFile& file : files_) {
     if (file.is_program || !file.state) continue;
-    const std::optional<NamedFile::State> now = state_of(file.path, patience_for(team_.size()));
-    if (!now) {  // and all others may be on the same server
-      for (NamedFile& each : files_) each.state.reset();
-      break;
+    const std::uint64_t key = key_of(file.name);
+    const auto mode = open.find(file.path.lexically_normal());
+    // Fortran opens even its inputs for both. And a write through a mapping is no event.
+    const bool is_open = mode != open.end();
+    bool is_output = is_open && mode->second == O_WRONLY;
+    const bool may_be_ours = std::ranges::count(watched, key) != 0
+                                 ? events.may_have_been_written(key)
+                                 : !file.is_watched_by_another;
+    if (!is_output && (is_open || (may_be_ours && !file.is_input))) {
+      const auto now =
+          is_server_silent ? std::nullopt : state_of(file.path, patience_for(team_.size()));
+      is_server_silent = !now;
+      is_output = now && now != file.state;
     }
-    if (now != file.state || written.contains(file.path.lexically_normal()))
-      keys.push_back(key_of(file.name));
+    if (is_output) keys.push_back(key);
+    if (is_output) events.stop_watching(key);
+    if (is_output || is_server_silent) file.state.reset();
   }
+  untold_outputs_.insert(untold_outputs_.end(), keys.begin(), keys.end());
   return keys;
 }
 
-void InputWatch::agree_on_outputs(const std::vector<std::uint64_t>& own) {
-  for (const std::uint64_t key : team_.gather(own)) outputs_.insert(key);
+void InputWatch::agree_on_outputs() {
+  find_new_outputs();
+  for (const std::uint64_t key : team_.gather(std::exchange(untold_outputs_, {}))) {
+    if (outputs_.insert(key).second) start().events.stop_watching(key);
+  }
   std::erase_if(files_,
                 [&](const NamedFile& file) { return outputs_.contains(key_of(file.name)); });
 }
 
+void InputWatch::agree_on_inputs() {
+  FileEvents& events = start().events;
+  std::vector<std::uint64_t> own = events.watched();
+  std::erase_if(own, [&](std::uint64_t key) { return !events.was_read(key); });
+  const std::vector<std::uint64_t> all = team_.gather(own);
+  const std::set<std::uint64_t> read(all.begin(), all.end());
+  for (NamedFile& file : files_) file.is_input |= read.contains(key_of(file.name));
+  for (const std::uint64_t key : read) events.stop_watching(key);
+}
+
 const Inputs& InputWatch::record() {
-  agree_on_outputs(find_new_outputs());
+  agree_on_outputs();
+  if (!std::exchange(has_recorded_, true)) agree_on_inputs();
   note_outputs(record_, outputs_);
   return record_;
 }

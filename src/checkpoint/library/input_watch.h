@@ -1,7 +1,9 @@
 // This rank's inputs: its program, its arguments and the files that they name.
 //
-// An argument may as well name the job's output or log. So a file that changes while the job runs,
-// or that a rank has opened only for writing, counts as an output from then on.
+// An argument may as well name the job's output or log, and nothing tells us who has changed a
+// file. It counts as an output once a rank has opened it only for writing, or it has been changed
+// on one of the job's machines. But one that was read there, and was unchanged at the first commit,
+// stays an input.
 #pragma once
 
 #include <optional>
@@ -23,13 +25,16 @@ struct NamedFile {
 
   std::string name;  // of its Input
   Path path;
-  bool is_program = false;     // and so never an output
+  bool is_program = false;
+  bool is_input = false;               // and so never an output
+  bool is_watched_by_another = false;  // rank of this machine
   std::optional<State> state;  // as the program was loaded; none if its server has not answered
 };
 
 class InputWatch {
  public:
-  InputWatch(const Team& team, const Identity& identity, bool is_under_sluice_run);  // collective
+  // It is collective.
+  InputWatch(const Team& team, const Identity& identity, bool is_under_sluice_run, NodeId machine);
 
   // As this run found them.
   const Inputs& present() const { return present_; }
@@ -37,21 +42,26 @@ class InputWatch {
   const Inputs& record();
   // For a job that resumes, so that each rerun is compared with the run that started from nothing.
   void go_on_from(Inputs recorded);
-  // The keys of files that have become outputs since the last look. It is not collective.
+  // These are not collective. The first is quick, and may miss some.
+  bool may_have_new_outputs();
+  // The keys of the files that have become outputs since the last look.
   std::vector<std::uint64_t> find_new_outputs();
 
  private:
-  void agree_on_outputs(const std::vector<std::uint64_t>& own);
+  void share_watches(NodeId machine);
+  void agree_on_outputs();
+  void agree_on_inputs();
   std::vector<std::uint64_t> fingerprints() const;
 
   const Team& team_;
   std::vector<NamedFile> files_;  // that are not known to be outputs
   std::set<std::uint64_t> outputs_;
+  std::vector<std::uint64_t> untold_outputs_;
+  bool has_recorded_ = false;
   Inputs present_;
   Inputs record_;
 };
 
 std::uint64_t key_of(const std::string& name_of_input);
-bool may_become_an_output(const std::string& name_of_input);
 
 }  // namespace sluice::checkpoint

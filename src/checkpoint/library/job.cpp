@@ -71,7 +71,7 @@ Job::Job(const Team& team)
       id(agree_on_job()),
       seat{.number = team.broadcast(draw_number())},
       local(open_own_shelf()),
-      inputs(team, identity, is_under_sluice_run) {}
+      inputs(team, identity, is_under_sluice_run, machine()) {}
 
 Layout Job::find_layout() const {
   struct Member {

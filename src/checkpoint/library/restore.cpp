@@ -372,16 +372,9 @@ class Restore {
           "checkpoint {} has format 1, so nothing could be compared with this run's input",
           stamp.number));
     }
-    std::vector<std::string> outputs = outputs_among(recorded);
-    std::vector<std::string> changed = differences(recorded, present);
-    if (stamp == evidence_.insists_on) {
-      recorded = present;
-    } else if (!choice.is_earlier_runs) {  // the attempt before may have written after its commit
-      for (const Input& each : present) {
-        if (may_become_an_output(each.name) && std::erase(changed, each.name) != 0)
-          outputs.push_back(each.name);
-      }
-    }
+    const std::vector<std::string> outputs = outputs_among(recorded);
+    const std::vector<std::string> changed = differences(recorded, present);
+    if (stamp == evidence_.insists_on) recorded = present;
     for (Input& each : recorded) {
       if (std::ranges::count(outputs, each.name) != 0) each.digest = Input::kOutput;
     }

@@ -4,9 +4,13 @@
 import os
 import re
 import shutil
+import signal
 
+import processes
 from checkpoints.rig import SAVER, SaverTest
+from harness import wait_until
 from job_test import HYDRA, SLUICE
+from open_bug import open_bug
 
 RUN = f"{SLUICE} run -n 2 --local-nodes 2"
 MPIEXEC = " ".join(HYDRA)
@@ -180,6 +184,63 @@ class Files(ShellTest):
                 self.assertEqual(self.steps("resumed"), [3])
                 self.change("one")
                 self.assert_differs(self.shell(line, **job), "the file one")
+
+    def commit_once(self, line, **variables):
+        job = {"UNTIL": "never", "EVERY": 0, "interval": 600, "name": "survey", **variables}
+        run = self.start_command("sh", "-c", line, env=self.variables(**job))
+        self.wait_for("running", 2)
+        processes.send_signal([self.ranks()[0]], signal.SIGUSR1)
+        self.wait_for("committed", 2)
+        return run
+
+    def end(self, run, number):
+        processes.send_signal(list(self.ranks().values()), number)
+        run.process.wait()
+
+    def test_an_input_that_is_edited_while_the_job_runs_is_no_output(self):
+        for edit in "echo other > one", "sed -i s/o/O/ one", "ln -sf two one":
+            self.begin_anew()
+            run = self.commit_once(f"{RUN} ./saver one", WRITES="one read")
+            self.assert_succeeds(self.start_command("sh", "-c", edit))
+            self.end(run, signal.SIGTERM)
+            self.assertEqual(len(self.steps("committed")), 2)
+            self.assert_differs(self.shell(f"{RUN} ./saver one", name="survey"), "the file one")
+
+    def test_nor_is_one_that_is_edited_on_another_host(self):
+        """The job sees its folder through bindfs, and so gets no event of the edit."""
+        if os.geteuid() != 0 or not shutil.which("bindfs") or not os.path.exists("/dev/fuse"):
+            self.skipTest("it needs root and bindfs")
+        self.begin_anew()
+        mount = "mkdir -p export nfs; bindfs -o attr_timeout=0,entry_timeout=0 export nfs"
+        line = f"unshare -m sh -c '{mount}; {RUN} ./saver nfs/one; code=$?; umount nfs; exit $code'"
+        (self.directory / "export").mkdir()
+        (self.directory / "export/one").write_text("one")
+        run = self.commit_once(line)
+        (self.directory / "export/one").write_text("other")
+        self.end(run, signal.SIGTERM)
+        self.assert_differs(self.shell(line, name="survey"), "the file nfs/one")
+
+    def test_an_output_that_is_written_between_the_last_commit_and_a_crash_is_no_input(self):
+        self.begin_anew()
+        run = self.commit_once(f"{RUN} ./saver two", WRITES="two commit")
+        wait_until(lambda: self.stored("*/output-*"), "the next vote")
+        self.end(run, signal.SIGKILL)
+        (last,) = self.steps("committed")
+        run = self.shell(f"{RUN} ./saver two", name="survey", STEPS=last)
+        self.assert_finishes(run, [last], ranks=2, steps=last)
+
+    @open_bug("input-edited-before-the-first-commit", "it has resumed")
+    def test_an_input_that_is_edited_on_the_jobs_host_before_its_first_commit_is_no_output(self):
+        self.begin_anew()
+        job = {"UNTIL": "never", "EVERY": 0, "interval": 600, "WRITES": "one read"}
+        run = self.start_command(
+            "sh", "-c", f"{RUN} ./saver one", env=self.variables(name="survey", **job)
+        )
+        self.wait_for("running", 2)
+        (self.directory / "one").write_text("other")
+        self.end(run, signal.SIGTERM)
+        self.shell(f"{RUN} ./saver one", name="survey")
+        self.assertEqual(self.events("resumed"), [], "it has resumed")
 
 
 class Requeues(SaverTest):

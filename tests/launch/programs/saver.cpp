@@ -9,8 +9,9 @@
 //                 MISTAKE_AT, or 2. With "abandoned", all ranks first begin another.
 //   ASKS_EARLY    it raises SIGUSR1 before its restore
 //   HANDLES       it has its own handlers, and finishes after the commit that follows a signal
-//   WRITES        "FILE WHEN": rank 0 rewrites it at the start, in each step or at the end; or it
-//                 keeps it open as a log, or for reading and writing
+//   WRITES        "FILE WHEN": rank 0 rewrites it at the start, in each step, once after a commit,
+//   or at the end; or it
+//                 keeps it open as a log, or for reading and writing; or it only reads it
 //   FAULT_<n>     "PHASE CALLS FIRST COUNT WIPES": in attempt n, so many MPI calls into that
 //                 restore or commit, COUNT neighbouring machines die, perhaps with their disks
 //
@@ -210,6 +211,7 @@ void write_output(const std::string& now) {
   if (rank != 0) return;
   if (when == now)
     std::ofstream(file) << std::chrono::steady_clock::now().time_since_epoch().count();
+  if (now == "start" && when == "read") std::ifstream(file).get();
   if (now == "start" && when == "log") open(file.c_str(), O_WRONLY | O_APPEND);
   if (now == "start" && when == "both") open(file.c_str(), O_RDWR);
 }
@@ -242,6 +244,7 @@ int run() {
     if (!until.empty()) usleep(2000);
     if (every == 0 ? is_due() : state.step % every == 0) {
       write_checkpoint(state);
+      write_output("commit");
       if (most(has_had_signal)) return 0;
       if (std::to_string(state.step) == variable("LEAVE_AT")) return 3;
     }

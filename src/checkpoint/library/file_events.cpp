@@ -1,0 +1,71 @@
+#include "checkpoint/library/file_events.h"
+
+#include <sys/inotify.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+
+namespace sluice::checkpoint {
+namespace {
+
+// A file that is replaced loses a link, which is one of its attributes.
+constexpr std::uint32_t kWrites = IN_MODIFY | IN_ATTRIB | IN_MOVE_SELF | IN_DELETE_SELF;
+
+}  // namespace
+
+void FileEvents::watch(const Path& path, std::uint64_t key) {
+  if (queue_.number() < 0)
+    queue_ = os::KeptDescriptor(os::FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC)));
+  const int watch = inotify_add_watch(queue_.get(), path.c_str(), IN_ACCESS | kWrites);
+  if (watch >= 0) keys_.emplace(watch, key);
+}
+
+void FileEvents::stop_watching(std::uint64_t key) {
+  const auto found = std::ranges::find(keys_, key, &decltype(keys_)::value_type::second);
+  if (found == keys_.end()) return;
+  if (keys_.count(found->first) == 1) inotify_rm_watch(queue_.get(), found->first);
+  keys_.erase(found);
+}
+
+std::vector<std::uint64_t> FileEvents::watched() const {
+  std::vector<std::uint64_t> keys;
+  keys.reserve(keys_.size());
+  for (const auto& [watch, key] : keys_) keys.push_back(key);
+  return keys;
+}
+
+bool FileEvents::catch_up() {
+  if (keys_.empty()) return false;
+  has_missed_some_ |= !queue_.is_intact();
+  bool has_writes = false;
+  std::array<char, 4096> buffer{};
+  for (ssize_t got = 0; (got = read(queue_.get(), buffer.data(), buffer.size())) > 0;) {
+    // The events of a file have no name, and so all have one size.
+    for (ssize_t at = 0; at < got; at += sizeof(inotify_event)) {
+      int watch = 0;
+      std::uint32_t mask = 0;
+      std::memcpy(&watch, &buffer[at + offsetof(inotify_event, wd)], sizeof watch);
+      std::memcpy(&mask, &buffer[at + offsetof(inotify_event, mask)], sizeof mask);
+      has_missed_some_ |= (mask & IN_Q_OVERFLOW) != 0;
+      has_writes |= (mask & kWrites) != 0;
+      for (auto [key, end] = keys_.equal_range(watch); key != end; ++key) {
+        if ((mask & IN_ACCESS) != 0) read_.insert(key->second);
+        if ((mask & kWrites) != 0) written_.insert(key->second);
+      }
+    }
+  }
+  return has_writes;
+}
+
+void FileEvents::skip_reads() {
+  std::set<std::uint64_t> before = read_;
+  catch_up();
+  read_ = std::move(before);
+}
+
+bool FileEvents::may_have_been_written(std::uint64_t key) const {
+  return has_missed_some_ || written_.contains(key);
+}
+
+}  // namespace sluice::checkpoint
