@@ -15,7 +15,7 @@
 **What was rejected.** A first trial gave the keeper's own renewals the whole 30 s. By reading, a host that is cut off and freezes 15 s later would then have ranks for 11 s after the front's exit. With 13 s, the latest freeze before the agent's own verdict still ends within the front's wait.
 For `--join`, survivors could leave a note about the machine that they blame. That costs nothing while all is well, but misses a job that is interrupted before the verdict, and one whose other machines all lose power.
 
-**The same mistake elsewhere.** Local nodes share their front's host. Under another launcher the processes are that launcher's, and [still have no lease](rerun-meets-ranks-that-nobody-tells-of.md).
+**The same mistake elsewhere.** Local nodes share their front's host. Ranks under another launcher [got a lease later](../written-term.md).
 
 **Test.** The three tests in `tests/launch/restarts/test_reruns.py` whose names have `without_restarts`.
 

@@ -618,3 +618,52 @@ class EndingWithGrace(Ending):
         for rank in (1, 2):
             self.assertTrue((self.directory / f"survived.{rank}").exists(), rank)
             self.assertIn("survivor", (self.directory / f"log.{rank}").read_text())
+
+
+class Reruns(Hosted):
+    """A job that is given again starts only when the ranks of the earlier one are dead."""
+
+    def tearDown(self):
+        self.kill_what_is_left()
+        super().tearDown()
+
+    def wrapped_job(self, until="never", **variables):
+        return self.launch("ab", "sh", "-c", '"$0" until "$1"; exit $?', subject(), until,
+                           env={**LIBRARY, **variables})
+
+    def assert_rerun_outwaits(self, old):
+        new = self.wrapped_job()
+        processes.wait_until(lambda: new.out or new.process.poll(), 120, "the rerun")
+        new.wait_ready(2)
+        self.assertEqual([pid for pid in old if pid.is_still_its_own()], [], "both jobs can write")
+        (self.directory / "never").touch()
+        self.assertEqual(new.code, 0, new.err)
+
+    def freeze_and_rerun(self, **variables):
+        """Meanwhile a sound job outlives the term of its own lease."""
+        ranks = [pid for pid, _ in self.wrapped_job(**variables).wait_ready(2).values()]
+        wrappers = [processes.Pid(processes.status(rank)["PPid"]) for rank in ranks]
+        time.sleep(1)  # for the pulses to begin
+        processes.send_signal(self.processes(), signal.SIGSTOP)
+        sound = self.wrapped_job("stop")
+        sound.wait_ready(2)
+        self.assert_rerun_outwaits([*ranks, *wrappers])
+        time.sleep(3)
+        (self.directory / "stop").touch()
+        self.assert_sums([sound], 2)
+
+    def kill_launcher_and_rerun(self, name):
+        ranks = [pid for pid, _ in self.wrapped_job(SLUICE_GRACE="1").wait_ready(2).values()]
+        launcher = [pid for pid, each in self.processes().items() if name in each]
+        for number in signal.SIGSTOP, signal.SIGKILL:  # so that no part of it can clean up
+            processes.send_signal(launcher, number)
+        self.assert_rerun_outwaits(ranks)
+
+    def kill_everything_and_rerun(self):
+        self.wrapped_job().wait_ready(2)
+        wait_until(lambda: len(list(self.directory.glob(".sluice-fronts-*/*"))) == 2, "the pulses")
+        processes.send_signal(self.processes(), signal.SIGSTOP)
+        self.kill_what_is_left()
+        (self.directory / "never").touch()
+        self.assert_sums([self.wrapped_job()], 2)  # with no line about a wait
+        self.assertEqual(list(self.directory.glob(".sluice-fronts-*/*")), [])

@@ -67,7 +67,7 @@ enum class Word : std::uint8_t {
   kReport,     // machine 0's report so far, as text
   kInputRead,  // how many bytes rank 0 has read; see front/lent_input.h
   kWatched,    // nothing: a `sluice status --watch` waits at this keeper for the exit code
-  kOrphans,    // whether their sign is up; see process/orphan_sign.h
+  kOrphans,    // how long to wait for them, or 0; see process/orphan_sign.h
   kStatus,     // the number of a kQuestion, and the answer
   kKnocked,    // KnockResult
 

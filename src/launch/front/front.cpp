@@ -205,12 +205,15 @@ void Front::on_word(KeeperId keeper, Word word, const Message& body) {
     case Word::kData:
       return streams_->on_output(keeper, controller_.machine_of(keeper), switchboard_.line(keeper),
                                  body);
-    case Word::kOrphans:
-      if (orphans_due_by_ == kNever && controller_.attempts() == 0) {
-        orphans_due_by_ = os::now() + longest_wait_for_orphans(options_);
-        say(kWaitsForOrphans);
+    case Word::kOrphans: {
+      const Duration wait(body.get<Duration::rep>());
+      if (wait != Duration{} && controller_.attempts() == 0) {
+        if (orphans_due_by_ == kNever) say(kWaitsForOrphans);
+        orphans_due_by_ =
+            std::max(orphans_due_by_ == kNever ? Time{} : orphans_due_by_, os::now() + wait);
       }
-      return controller_.on_orphans(keeper, body.get<bool>());
+      return controller_.on_orphans(keeper, wait != Duration{});
+    }
     case Word::kStatus:
       return questions_.on_answer(body.at(0), body.at(1));
     case Word::kLines:

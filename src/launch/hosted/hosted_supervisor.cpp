@@ -53,13 +53,14 @@ AgentSetup for_hosting(AgentSetup setup, std::function<void()> after_rank_gone,
 }  // namespace
 
 HostedSupervisor::HostedSupervisor(const RunOptions& options, AgentSetup setup, RankLines& ranks,
-                                   ExitGuard& exit_guard, os::EventLoop& loop)
+                                   ExitGuard& exit_guard, HostedLease& lease, os::EventLoop& loop)
     : options_(options),
       self_(setup.self),
       other_speaker_(setup.addresses[self_ == 0 ? deputy_of(setup.job) : 0]),
       final_report_(options, self_),
       ranks_(ranks),
       exit_guard_(exit_guard),
+      lease_(lease),
       loop_(loop),
       agent_(for_hosting(
                  std::move(setup), [this] { announce_before_telling(); },
@@ -82,6 +83,7 @@ void HostedSupervisor::run() {
       agent_.expect_ranks_to_have_joined();
       joined_by = kNever;
     }
+    lease_.note_orphans(launcher_watch_.may_have_died());
     status_service_.turn();
     obey_order_to_stop();
     if (agent_.machine().awaits_only_release() && control_.close_account()) report_success();
@@ -103,6 +105,7 @@ void HostedSupervisor::run() {
                                       : failure  ? shell_exit_code(failure->exit_code)
                                                  : kExitFailure);
   Errands parting;
+  parting.add([this] { lease_.end(); });
   if (is_success) parting.add([this] { exit_guard_.on_success(); });
   wait_for(parting, kNever);
   ranks_.say_farewell(!shutdown                               ? pmi::kFarewell

@@ -5,6 +5,7 @@
 #include "launch/ending.h"
 #include "launch/hosted/exit_guard.h"
 #include "launch/hosted/hosted_control.h"
+#include "launch/hosted/hosted_lease.h"
 #include "launch/hosted/launcher_watch.h"
 #include "launch/hosted/rank_lines.h"
 #include "launch/process/errands.h"
@@ -23,7 +24,7 @@ namespace sluice::launch {
 class HostedSupervisor {
  public:
   HostedSupervisor(const RunOptions& options, AgentSetup setup, RankLines& ranks,
-                   ExitGuard& exit_guard, os::EventLoop& loop);
+                   ExitGuard& exit_guard, HostedLease& lease, os::EventLoop& loop);
 
   // Returns when the ranks have finalized or are gone. End the process then: they wait for that.
   void run();
@@ -47,6 +48,7 @@ class HostedSupervisor {
   const FinalReport final_report_;
   RankLines& ranks_;
   ExitGuard& exit_guard_;
+  HostedLease& lease_;
   os::EventLoop& loop_;
   Agent agent_;
   StatusService status_service_;

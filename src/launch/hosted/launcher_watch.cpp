@@ -11,6 +11,7 @@
 namespace sluice::launch {
 namespace {
 
+constexpr const char* kLauncherDied = "the launcher died";
 constexpr Duration kLookInterval = std::chrono::seconds(1);
 // Whatever has killed the launcher may be on its way to us or the ranks, and is the better cause.
 constexpr Duration kWaitForOtherCause = std::chrono::seconds(5);
@@ -42,6 +43,11 @@ Time LauncherWatch::look() {
   return srun_ ? std::min(next, srun_->listen()) : next;
 }
 
+bool LauncherWatch::may_have_died() const {
+  return was_gone_ || (srun_ && srun_->is_refused()) ||
+         (machine_.failure() && machine_.failure()->cause.starts_with(kLauncherDied));
+}
+
 Time LauncherWatch::look_if_due() {
   const Time now = os::now();
   if (now < next_look_) return next_look_;
@@ -56,7 +62,7 @@ Time LauncherWatch::look_if_due() {
     return next_look_ = now + (is_gone ? kWaitForOtherCause : kLookInterval);
   // A scheduler's signal to every process kills the launcher, while the ranks write a checkpoint.
   if (!machine_.failure() && !machine_.exit_code() && !machine_.stop_requests() && !user_signal_at_)
-    machine_.fail("the launcher died", kExitFailure, now);
+    machine_.fail(kLauncherDied, kExitFailure, now);
   next_look_ = kNever;
   return now;
 }

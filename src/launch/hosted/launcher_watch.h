@@ -14,6 +14,7 @@ class LauncherWatch {
 
   // Returns when to call it again.
   Time look();
+  bool may_have_died() const;  // or has, as this machine or another has found
 
  private:
   Time look_if_due();

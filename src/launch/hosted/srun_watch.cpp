@@ -11,7 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kIntervalWhileOpen = 5s;
 constexpr Duration kWaitForFirstAnswer = 200ms;
 
 }  // namespace
@@ -30,7 +29,8 @@ SrunWatch::SrunWatch() {
 
 Time SrunWatch::listen() {
   if (!knock_) return kNever;
-  knock_->answer();
+  if (const Knock::Answer answer = knock_->answer(); answer != Knock::Answer::kNone)
+    is_refused_ = was_open_ && answer == Knock::Answer::kRefused;
   return knock_->next_look();
 }
 

@@ -2,7 +2,8 @@
 // for each holder. It is there only while ranks are without their launcher.
 //
 // A holder may lose power, and locks need not reach other hosts. So its file grows every second,
-// and counts only while it does. No two clocks are compared.
+// and counts only while it does. No two clocks are compared. But the holder's host may only be
+// frozen. So the file's name has a term, within which the ranks are dead after it has last grown.
 #pragma once
 
 #include <sys/types.h>
@@ -24,21 +25,26 @@ namespace sluice::launch {
 class FolderSign {
  public:
   // `task` is a word that tells the jobs of a sweep apart.
-  FolderSign(std::string path, const std::string& job_id, std::string task)
+  FolderSign(std::string path, const std::string& job_id, std::string task, Duration term)
       : path_(std::move(path)),
         fronts_word_(".front-" + job_id + "."),
         has_job_id_(!job_id.empty()),
-        task_(std::move(task)) {}
+        task_(std::move(task)),
+        term_(term) {}
   ~FolderSign() { take_down(); }
 
   // A thread does the work, so that a hung file system holds these up for only a moment.
-  void put_up();
+  // A reader on this host need not wait for the term once all of a roll call have ended.
+  void put_up(const std::string& roll_call = "");
   void take_down();
-  // This one blocks. It removes the files of dead holders.
-  bool is_up(bool counts_other_tasks);
-  // For a folder whose files grow while all is well: whether one of this task has stopped, within
-  // `patience` of the first call. It blocks.
-  bool has_any_stopped(Duration patience);
+  // This one blocks. It removes the files of dead holders. That of another task counts only until
+  // our wait has outlasted its term by `overtime`.
+  bool is_up(Duration waited, Duration overtime);
+  // For a folder whose files grow while all is well: whether one of this task has stood still since
+  // the first call, and its term has not passed. It blocks.
+  bool has_any_stopped();
+  // Of the files that those two have heeded. Zero if there was none.
+  Duration longest_term_seen() const { return longest_term_seen_; }
 
   // Before put_up(), for a holder that stands in for the front. Its file begins with a byte for
   // each keeper, which that keeper sets once it has no ranks and will have none.
@@ -56,12 +62,14 @@ class FolderSign {
   bool visit_files(FunctionRef<void(int folder, const std::string& name)> visit) const;
   bool is_held(int folder, const std::string& name);
   void note_files_of_task();
-  void forget_those_that_grow();
+  void forget_the_harmless();
 
   const std::string path_;
   const std::string fronts_word_;  // in the name of that file
   const bool has_job_id_;          // a machine of a `--join` has none before it has joined
   const std::string task_;
+  const Duration term_;
+  Duration longest_term_seen_{};
   std::shared_ptr<std::vector<std::atomic<bool>>> marks_;
   std::optional<std::promise<void>> end_;
   std::thread holder_;

@@ -16,6 +16,23 @@
 namespace sluice::launch {
 namespace {
 
+// Other arguments may mean a rerun too, but a job that runs on must not fail a whole sweep.
+constexpr Duration kOvertimeForOtherTasks = std::chrono::seconds(15);
+constexpr Duration kOvertime = kOvertimeForOtherTasks + 10 * kPulseInterval;
+
+// Without a limit no time is safe, and a rerun cannot wait for ever.
+SilenceLimit finite_limit_of(const RunOptions& options) {
+  const SilenceLimit limit = options.job.silence_limit;
+  return limit.chosen == SilenceLimit::kOff ? SilenceLimit{} : limit;
+}
+
+// For how long this job's ranks can outlive a holder that falls silent. A lease may be stretched
+// over the grace, and ranks without an agent have it after the limit's deadline.
+Duration term_of(const RunOptions& options) {
+  const SilenceLimit limit = finite_limit_of(options);
+  return std::max(lease_term(limit), limit.deadline() + options.grace) + kLeaseSlack;
+}
+
 os::FileDescriptor make_socket() {
   return os::FileDescriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
 }
@@ -79,20 +96,18 @@ bool is_ours_and_holds(pid_t process, const std::string& socket) {
 }  // namespace
 
 Duration longest_wait_for_orphans(const RunOptions& options) {
-  const SilenceLimit limit = options.job.silence_limit;
-  return lease_term(limit.chosen == SilenceLimit::kOff ? SilenceLimit{} : limit) + options.grace +
-         std::chrono::seconds(20);
+  return lease_term(finite_limit_of(options)) + options.grace + std::chrono::seconds(20);
 }
 
 // Where ranks are to run, the agent waits for the sign on the host, since the join could time out.
 void wait_for_orphans(const RunOptions& options) {
   OrphanSign sign(options);
   const bool is_spare = options.join && options.join->self >= options.job.shape.nodes;
-  const Time limit = os::now() + longest_wait_for_orphans(options);
+  const Time began = os::now();
   for (bool is_first = true; sign.is_up_in_the_folder() || (is_spare && sign.is_up_on_this_host());
        is_first = false) {
     if (is_first) dprintf(STDERR_FILENO, "sluice: %s\n", kWaitsForOrphans);
-    if (os::now() > limit) throw LaunchError(kOrphansStay);
+    if (os::now() > began + sign.longest_wait()) throw LaunchError(kOrphansStay);
     std::this_thread::sleep_for(kHeartbeatInterval);
   }
 }
@@ -100,10 +115,11 @@ void wait_for_orphans(const RunOptions& options) {
 OrphanSign::OrphanSign(const RunOptions& options)
     : name_(fmt::format("sluice-orphans/{}/{:x}", getuid(),
                         hash_of(folder_of(options) + "\n" + program_of(options)))),
-      in_folder_(hidden_folder(options, "orphans"), options.job_id, task_of(options)),
-      pulse_(hidden_folder(options, "fronts"), options.job_id, task_of(options)),
-      other_tasks_count_until_(os::now() + longest_wait_for_orphans(options) -
-                               10 * kPulseInterval) {
+      in_folder_(hidden_folder(options, "orphans"), options.job_id, task_of(options),
+                 term_of(options)),
+      pulse_(hidden_folder(options, "fronts"), options.job_id, task_of(options), term_of(options)),
+      least_wait_(longest_wait_for_orphans(options)),
+      began_(os::now()) {
   pulse_.stand_for_front(0);
 }
 
@@ -126,11 +142,16 @@ void OrphanSign::take_down() {
 bool OrphanSign::is_up_in_the_folder() {
   const Time began = os::now();
   if (began < stays_up_until_) return true;
-  const bool has_sign = in_folder_.is_up(began < other_tasks_count_until_);
-  if (!pulse_.has_any_stopped(lease_term({}) + kLeaseSlack) && !has_sign) return false;
+  const bool has_sign = in_folder_.is_up(began - began_, kOvertimeForOtherTasks);
+  if (!pulse_.has_any_stopped() && !has_sign) return false;
   stays_up_until_ = os::now() + std::clamp<Duration>(10 * (os::now() - began), kHeartbeatInterval,
                                                      5 * kPulseInterval);
   return true;
+}
+
+Duration OrphanSign::longest_wait() const {
+  const Duration term = std::max(in_folder_.longest_term_seen(), pulse_.longest_term_seen());
+  return std::max(least_wait_, term + kOvertime);
 }
 
 bool OrphanSign::is_up_on_this_host() const {
