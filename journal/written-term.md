@@ -13,6 +13,14 @@ One function, `term_of` in `orphan_sign.cpp`, says how long a job's ranks can ou
 
 **Cost.** If the sweeper of a job with `--grace 300` is killed, the same command starts 325 s late, once. It was 35 s.
 
+## Under `--join --restarts`
+
+If one host froze and all the others lost power, nobody was left to put up a sign. We had rejected a pulse for each machine, since one that is given its line again would wait for its own old pulse. It need not: while any machine of that job lives, it answers for the leases of all. So their files count only if none of them grows, and a job that succeeds removes those of its lost machines.
+
+We first let a machine pass over the file with its own number. By reading, that is wrong: the frozen machine's replacement would start at once, and its growing pulse would then release the others.
+
+**Cost.** A machine that shares no folder with the others, and finds its own old file after a reboot, joins 35 s late.
+
 ## Under other launchers
 
 The agent renews a fuse from a thread, as `sluice run` does under a plain `--join`, and holds a tether for each rank and its wrapper. The fuse blows only if the agent has not run for 10 s longer than the other machines bear any silence, so the job has failed by then.

@@ -14,7 +14,7 @@ By reading, nobody holds the sign for a frozen host under `--join` either, nor f
   The front itself held the file at first. But a thread in a hung file system would have kept `sluice run` from exiting, so the sweeper does, for which nobody waits longer than 3 s.
 - Under `--join`, a machine that ends leaves its sweeper with the sign for any other that has fallen silent without closing its connection.
 
-**Mended later.** A rerun waited 35 s even if the old job had a longer lease, and ranks under other launchers had none. See [the written term](../written-term.md).
+**Mended later.** A rerun waited 35 s even if the old job had a longer lease, ranks under other launchers had none, and the machines of a `--join --restarts` kept no pulse. See [the written term](../written-term.md).
 
 **Still open** where there is no lease, or nobody is left to keep its term.
 
@@ -22,8 +22,6 @@ By reading, nobody holds the sign for a frozen host under `--join` either, nor f
   We once said so of all jobs without `--restarts`, [and were wrong](woken-rank-writes-into-a-rerun.md).
 - Without `--restarts`, ranks must outlive a front that is only out of reach, which looks just like one without power. They put up the sign within 6 s, and a rerun with other arguments may be quicker.
 - Under another launcher, a job of one machine has no lease, and no job has one before `MPI_Init` or after `MPI_Finalize`.
-- Under `--join --restarts`, one host freezes and all the others are killed within 3 s, or lose power. A pulse or a sign for every machine would cover that. But a machine that is given its line again could not tell its own old one
-  from another job's, and would wait 35 s while the others give it up.
 - The pulse does not count for other arguments. Slurm kills sweepers with their batch scripts, so any wait would meet every job of a sweep.
 
 **Test.** In `tests/launch/restarts/test_reruns.py`, `test_the_host_is_frozen_and_the_fronts_host_loses_power` and `FrozenUnderJoin` pass. `test_the_same_without_a_silence_limit` is expected to fail.

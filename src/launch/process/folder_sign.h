@@ -24,6 +24,10 @@ namespace sluice::launch {
 
 class FolderSign {
  public:
+  // In place of the job's id, for a machine of a `--join` with restarts. While one of those lives
+  // it answers for the leases of all, so their files count only if none of them grows.
+  static std::string id_of_peer(const std::string& job_id);
+
   // `task` is a word that tells the jobs of a sweep apart.
   FolderSign(std::string path, const std::string& job_id, std::string task, Duration term)
       : path_(std::move(path)),
@@ -37,6 +41,7 @@ class FolderSign {
   // A reader on this host need not wait for the term once all of a roll call have ended.
   void put_up(const std::string& roll_call = "");
   void take_down();
+  void remove_files_of_peers() const;  // once their job has succeeded
   // This one blocks. It removes the files of dead holders. That of another task counts only until
   // our wait has outlasted its term by `overtime`.
   bool is_up(Duration waited, Duration overtime);

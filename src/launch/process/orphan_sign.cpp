@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <filesystem>
 #include <fstream>
 #include <thread>
 
+#include "launch/process/birthmark.h"
 #include "os/clock.h"
 #include "os/local_socket.h"
 #include "os/process_state.h"
@@ -70,6 +72,11 @@ std::string task_of(const RunOptions& options) {
   return fmt::format("{:x}", hash_of(words));
 }
 
+std::string id_in_pulse(const RunOptions& options) {
+  return options.join && options.restarts > 0 ? FolderSign::id_of_peer(options.job_id)
+                                              : options.job_id;
+}
+
 // As /proc/PID/fd shows it.
 std::string socket_with_name(const std::string& name) {
   std::ifstream sockets("/proc/net/unix");
@@ -117,10 +124,19 @@ OrphanSign::OrphanSign(const RunOptions& options)
                         hash_of(folder_of(options) + "\n" + program_of(options)))),
       in_folder_(hidden_folder(options, "orphans"), options.job_id, task_of(options),
                  term_of(options)),
-      pulse_(hidden_folder(options, "fronts"), options.job_id, task_of(options), term_of(options)),
+      pulse_(hidden_folder(options, "fronts"), id_in_pulse(options), task_of(options),
+             term_of(options)),
+      is_joining_(options.join.has_value()),
       least_wait_(longest_wait_for_orphans(options)),
       began_(os::now()) {
   pulse_.stand_for_front(0);
+}
+
+// Each machine of a `--join` has a pulse, which need stand only for its own ranks.
+void OrphanSign::start_pulse() {
+  const bool can_tell_ranks = is_joining_ && Birthmark::can_be_put_on();
+  pulse_.put_up(can_tell_ranks ? write_roll_call(std::array{getpid()}, birthmark_of_ranks().limit())
+                               : "");
 }
 
 void OrphanSign::put_up() {

@@ -34,11 +34,12 @@ class OrphanSign {
   void put_up();
   void take_down();
   // For a front's sweeper, and for the keepers that it answers for; see FolderSign.
-  void start_pulse() { pulse_.put_up(); }
+  void start_pulse();
   // For an agent under another launcher, which answers only for these processes of its own host.
   void start_pulse_for(std::span<const pid_t> processes) {
     pulse_.put_up(write_roll_call(processes));
   }
+  void remove_pulses_of_peers() const { pulse_.remove_files_of_peers(); }
   void stop_pulse() { pulse_.take_down(); }
   void stand_for_front(std::size_t keepers) { in_folder_.stand_for_front(keepers); }
   bool has_left(std::size_t keeper) const { return in_folder_.has_left(keeper); }
@@ -55,6 +56,7 @@ class OrphanSign {
   os::FileDescriptor socket_;
   FolderSign in_folder_;
   FolderSign pulse_;
+  const bool is_joining_;
   const Duration least_wait_;
   const Time began_;
   Time stays_up_until_{};

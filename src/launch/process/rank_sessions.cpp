@@ -95,8 +95,9 @@ void RankSessions::become_sweeper(int lifeline, int name, Duration grace) {
     const Time deadline = deadline_[0];
     if (now >= deadline && std::exchange(swept_for, deadline) != deadline) kill_all();
   }
-  if (char dismissal = 0; read(STDIN_FILENO, &dismissal, 1) == 1) {
+  if (bool has_succeeded = false; read(STDIN_FILENO, &has_succeeded, 1) == 1) {
     orphan_sign_.stop_pulse();
+    if (has_succeeded) orphan_sign_.remove_pulses_of_peers();
     _exit(0);
   }
   if (answers_for_other_hosts()) {
@@ -233,11 +234,11 @@ void RankSessions::tie(const os::FileDescriptor& tether, pid_t owner) {
   if (char nothing = 0; read(tether.get(), &nothing, 1) == 0) kill(std::abs(owner), SIGKILL);
 }
 
-void RankSessions::dismiss_sweeper() const {
+void RankSessions::dismiss_sweeper(bool has_succeeded) const {
   if (answers_for_other_hosts()) return;
   if (!keeps_pulse_) return dismiss_child(sweeper_);
   // It has a file to remove, and a hung file system may keep it even from dying.
-  std::ignore = write(lifeline_.get(), "", 1);
+  std::ignore = write(lifeline_.get(), &has_succeeded, 1);
   const Time limit = os::now() + std::chrono::seconds(3);
   while (waitpid(sweeper_, nullptr, WNOHANG) == 0) {
     if (os::now() >= limit) return static_cast<void>(kill(sweeper_, SIGKILL));

@@ -60,7 +60,7 @@ class RankSessions {
   // A shutdown may reach it last. This blocks.
   void await_sweepers_sigterm(Duration at_most = std::chrono::milliseconds(500)) const;
   // Last of all, when no rank is left here.
-  void dismiss_sweeper() const;
+  void dismiss_sweeper(bool has_succeeded = false) const;
 
  private:
   struct Group {

@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "launch/process/birthmark.h"
 #include "os/process_state.h"
 #include "os/run_queue.h"
 
@@ -28,8 +29,8 @@ bool has_ended(pid_t process, std::uint64_t birth) {
 
 }  // namespace
 
-std::string write_roll_call(std::span<const pid_t> processes) {
-  std::string text = fmt::format("{} {}\n", own_namespaces(), processes.size());
+std::string write_roll_call(std::span<const pid_t> processes, rlim_t birthmark) {
+  std::string text = fmt::format("{} {} {}\n", own_namespaces(), birthmark, processes.size());
   for (const pid_t each : processes) text += fmt::format("{} {} ;\n", each, os::birth_of(each));
   return text;
 }
@@ -37,8 +38,10 @@ std::string write_roll_call(std::span<const pid_t> processes) {
 bool have_all_ended(const std::string& roll_call) {
   std::istringstream words(roll_call);
   std::string namespaces;
+  rlim_t birthmark = 0;
   std::size_t count = 0;
-  if (!(words >> namespaces >> count) || namespaces != own_namespaces() || count == 0) return false;
+  if (!(words >> namespaces >> birthmark >> count) || namespaces != own_namespaces() || count == 0)
+    return false;
   for (; count > 0; --count) {
     pid_t process = 0;
     std::uint64_t birth = 0;
@@ -46,7 +49,7 @@ bool have_all_ended(const std::string& roll_call) {
     if (!(words >> process >> birth >> end) || end != ';' || !has_ended(process, birth))
       return false;
   }
-  return true;
+  return birthmark == 0 || Birthmark(birthmark).find_bearers().empty();
 }
 
 }  // namespace sluice::launch

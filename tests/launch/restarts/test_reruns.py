@@ -176,6 +176,24 @@ class FrozenUnderJoin(ssh_hosts.HostsTest):
         new.wait_ready(1)
         self.assertFalse(is_alive(ranks[host]), OVERLAP)
 
+    def test_one_is_frozen_and_the_other_loses_power(self):
+        def start(hosts):
+            job = "-n", 2, "--restarts", 1, subject(), "until", "stop"
+            return [self.start_node(node, 2, 7000, *job, host=network.address(0),
+                                    under=self.network.on(host)) for node, host in enumerate(hosts)]
+
+        rank = start([0, 1])[1].wait_ready(1)[1][0]
+        time.sleep(1)  # for the pulses to begin
+        self.freeze(1)
+        processes.send_signal(self.freeze(0), signal.SIGKILL)
+        self.plug(1, "out")
+        new = start([0, 2])
+        processes.wait_until(lambda: new[0].out or new[0].process.poll(), 120, "the rerun")
+        self.assertFalse(is_alive(rank), OVERLAP)
+        (self.directory / "stop").touch()
+        self.assert_late_sums(new, 2)
+        self.assertEqual(list(self.directory.glob(".sluice-fronts-*/*")), [])
+
     def test_machine_0_is_frozen_and_the_other_is_interrupted(self):
         self.rerun_after_freezing(0)
 
