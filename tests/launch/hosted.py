@@ -24,7 +24,8 @@ class Hosted:
         it by a moment. After a success it may not."""
         has_failed = any(run.process.poll() for run in self.runs)
         deadline = time.monotonic() + (5 if has_failed else 0)
-        while "sluice-agent" in self.processes().values() and time.monotonic() < deadline:
+        helpers = {"sluice-agent", "sluice-fuse", "sluice-witness"}
+        while helpers & set(self.processes().values()) and time.monotonic() < deadline:
             time.sleep(0.05)
         super().tearDown()
 
