@@ -1,6 +1,7 @@
 // The entry points for C and Fortran.
 #include <fmt/format.h>
 
+#include <atomic>
 #include <cstring>
 
 #include "checkpoint/library/checkpoints.h"
@@ -16,6 +17,7 @@ namespace {
 Team* team = nullptr;
 Checkpoints* checkpoints = nullptr;
 pid_t rank_process = 0;
+std::atomic<bool> is_in_a_call = false;  // a signal's handler or another thread may call exit()
 
 int end_job(const FatalRefusal& refusal) {
   team->say(refusal.what());
@@ -23,7 +25,13 @@ int end_job(const FatalRefusal& refusal) {
   return MPI_Abort(MPI_COMM_WORLD, 1);
 }
 
+struct Presence {
+  Presence() { is_in_a_call = true; }
+  ~Presence() { is_in_a_call = false; }
+};
+
 int on_finalize(MPI_Comm, int, void*, void*) try {
+  const Presence presence;
   checkpoints->on_finalize();
   return MPI_SUCCESS;
 } catch (const FatalRefusal& refusal) {
@@ -33,7 +41,8 @@ int on_finalize(MPI_Comm, int, void*, void*) try {
 }
 
 void on_process_exit() {
-  if (getpid() == rank_process) trouble_of([] { checkpoints->mark_new_outputs(); });
+  if (getpid() == rank_process && !is_in_a_call)
+    trouble_of([] { checkpoints->mark_new_outputs(); });
 }
 
 void start() {
@@ -71,6 +80,7 @@ int enter(const char* name, const void* result, Call call) try {
             result ? "belongs between MPI_Init and MPI_Finalize" : "was given a null pointer");
     return result ? MPI_ERR_OTHER : MPI_ERR_ARG;
   }
+  const Presence presence;
   if (!checkpoints) start();
   call();
   return MPI_SUCCESS;

@@ -7,6 +7,7 @@
 
 #include "checkpoint/library/copies.h"
 #include "checkpoint/library/exchange.h"
+#include "checkpoint/library/leftovers.h"
 #include "checkpoint/library/restore.h"
 #include "checkpoint/library/signals.h"
 #include "checkpoint/library/unreceived.h"
@@ -143,6 +144,7 @@ const char* Checkpoints::begin() {
       make_folder(own.contents());
       draft_made_at_ = last_write_time(own.contents());
     });
+    let_leftovers_give_way(job_);
     team_.do_together([&] {  // all have swept by now
       if (!job_.is_first_on_machine()) return;
       job_.local.expect_memory_for(machines_bytes_);
@@ -431,7 +433,7 @@ void Checkpoints::leave_end_to_launcher() const {
     folder_of(job_.settings.shared, job_.id)
         .native()
         .copy(desk->shared.data(), desk->shared.size() - 1);
-  desk->has_strays = has_resumed_ && job_.machines() > 1;
+  desk->has_strays = (has_resumed_ || job_.ledger.fresh_since != 0) && job_.machines() > 1;
   desk->work = Desk::Work::kFinished;
 }
 

@@ -49,7 +49,9 @@ class Job {
   const Shelf local;
   InputWatch inputs;
   Ledger ledger;
-  std::vector<RankId> holders;  // see copies.h
+  std::vector<std::pair<Path, Ledger>> leftovers;  // by their shelves; see leftovers.h
+  bool has_leftovers = false;                      // on any machine
+  std::vector<RankId> holders;                     // see copies.h
 };
 
 }  // namespace sluice::checkpoint

@@ -7,6 +7,7 @@
 
 #include "checkpoint/library/copies.h"
 #include "checkpoint/library/exchange.h"
+#include "checkpoint/library/leftovers.h"
 #include "checkpoint/rules/choice.h"
 #include "checkpoint/rules/fetching.h"
 
@@ -85,6 +86,8 @@ class Restore {
     // Pieces in the wrong place are second copies until then, but may take the room for new ones.
     const bool lacks_copies = newest.is_checkpoint() && !copy_again(job_, job_.holders).empty();
     remove_spare_pieces(newest);
+    find_leftovers(job_, paths_);
+    if (lacks_copies) let_leftovers_give_way(job_);
     if (lacks_copies) copy_again_or_say(job_, job_.holders);
   }
 

@@ -35,8 +35,8 @@ void Desk::remove_copies_if_finished() const {
   const Mark finished{last->newest.lineage, last->epoch};
   if (work == Work::kFinished) {
     try_to([&] {
-      if (is_local_node) return;
-      if (has_strays) Shelf(own.parent_path()).put(MarkKind::kFinished, finished);
+      if (!has_strays || is_local_node) return;
+      Shelf(own.parent_path()).put(MarkKind::kFinished, finished);
       Shelf(own.parent_path()).remember_fresh_start(last->fresh_since);
     });
     try_to([&] {

@@ -97,6 +97,23 @@ class Restores(SaverTest):
             self.assert_finishes(run, [0])
             self.assertIn("No space left", run.err)
 
+    def test_the_remains_of_a_lost_checkpoint_give_way_if_no_commit_would_have_room(self):
+        """Checkpoint 2 is shared, and three quarters of checkpoint 4 are left."""
+        (self.directory / "local").mkdir()
+        script = (
+            'mount -t tmpfs -o size=10m none local; LEAVE_AT=2 "$@"; '
+            'LEAVE_AT=4 SLUICE_CHECKPOINT_SHARED= "$@"; rm -r local/*/*/4-*/*-1*; : > record; '
+            'exec "$@"'
+        )
+        run = self.start_command(
+            *("unshare", "-rm", "sh", "-c", script, "sh"),
+            *(SLUICE, "run", "-n", 4, SAVER),
+            env=self.variables(name="survey", shared="far", BYTES=1_000_000),
+        )
+        self.assert_finishes(run, [2])
+        self.assertEqual(self.steps("committed"), [3, 4, 5, 6], run.err)
+        self.assertIn("what was left of checkpoint 4", run.err)
+
     def test_half_a_copy_in_the_shared_folder_goes(self):
         self.leave_checkpoint(shared="far", share_every=0)
         self.stored("2-*/copy-1.manifest", "far")[0].unlink()
