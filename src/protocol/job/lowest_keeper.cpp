@@ -43,12 +43,22 @@ void Regrouping::tell_controller(KeeperId keeper, Time now) {
   standing.card.empty() ? controller_->on_unready(keeper) : controller_->on_ready(keeper);
 }
 
+void Regrouping::repeat_missed_drains(Time now) {
+  for (KeeperId keeper = 0; keeper < std::ssize(peers_) && !own_.may_run_elsewhere; ++keeper) {
+    if (!peers_[keeper].is_owed_a_drain || host_of(keeper).empty()) continue;
+    const std::optional<std::string> refusal = controller_->on_wish({1, host_of(keeper)}, now);
+    peers_[keeper].is_owed_a_drain = !refusal;
+    if (refusal && !refusal->empty()) say("cannot drain " + host_of(keeper) + ": " + *refusal);
+  }
+}
+
 void Regrouping::run_controller(Time now) {
   if (!controller_) take_control(now);
   tell_controller(self_, now);
   if (own_.awaits_restart()) controller_->on_rumour(own_.outcome.failure(), failed_at_);
   if (job_began_at_ != kNever) controller_->start_clock(job_began_at_);
   if (own_.stop.by_user != 0) controller_->on_wish({}, now);
+  repeat_missed_drains(now);
   controller_->advance(now);
   own_.spares_left = controller_->spares_left();
 
@@ -108,8 +118,10 @@ std::map<KeeperId, std::string> Regrouping::targets_of(KeeperId keeper) const {
 
 void Regrouping::send_away(KeeperId keeper) {
   ++orders_given_;
-  peers_[keeper].is_sent_away = true;
-  if (keeper == self_) obey({}, true);
+  if (keeper == self_) return obey({}, true);
+  const std::optional<Standing>& last = peers_[keeper].standing;
+  peers_[keeper].sent_away_until_ns =
+      (last ? last->stamp_ns : 0) + (kFresh - kPulseInterval).count();
 }
 
 void Regrouping::answer(KeeperId keeper, const WishAnswer& answer) {

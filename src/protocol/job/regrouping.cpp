@@ -69,9 +69,16 @@ void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
     return on_gone(other.keeper);
   if (own_.origin.empty()) own_.origin = other.origin;
   if (peer.standing && peer.standing->process != other.process) {
-    peer.is_sent_away = false;
+    peer.sent_away_until_ns = 0;
+    peer.is_owed_a_drain = false;
     if (controller_ && !controller_->machine_of(other.keeper))
       controller_->on_successor(other.keeper, now);
+  }
+  if (peer.sent_away_until_ns != 0 && other.stamp_ns >= peer.sent_away_until_ns &&
+      other.account.leave == Leave::kNone) {
+    peer.sent_away_until_ns = 0;
+    peer.is_owed_a_drain = controller_.has_value();
+    controller_.reset();  // it takes that keeper for gone
   }
   peer.standing = other;
   peer.heard_at = now;
@@ -82,10 +89,14 @@ void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
     own_.spares_left = other.spares_left;
     take_part_in(other.round, other.targets);
   }
-  obey(other.stop, other.sends_away);
+  // As a cut heals, several controllers may each think that they can spare a holder of one piece.
+  bool is_lowest = other.keeper < self_;
+  for (KeeperId lower = 0; lower < other.keeper && is_lowest; ++lower)
+    is_lowest = !hears(lower, now);
+  obey(other.stop, is_lowest && (now - Time{}).count() < other.sends_away_until_ns);
   own_.is_stop_certain |= other.is_stop_certain;
   own_.has_stop_reached_all |= other.has_stop_reached_all && other.seed == own_.seed;
-  take_answer(other.answer);
+  if (is_lowest) take_answer(other.answer);
   // Taken only once, or the fastest clock would push all others ahead.
   if (other.age_ns > 0 && job_began_at_ == kNever) job_began_at_ = now - Duration(other.age_ns);
   // Of two plans with one number, at most one gets to run.
@@ -118,7 +129,7 @@ Standing Regrouping::standing_for(KeeperId receiver, Time now) const {
   Standing standing = own_;
   standing.quiet_ns = (now - std::min(quiet_since_, now)).count();
   standing.stamp_ns = standing.account.written_at_ns = (now - Time{}).count();
-  standing.sends_away = peers_.at(receiver).is_sent_away;
+  standing.sends_away_until_ns = peers_.at(receiver).sent_away_until_ns;
   standing.answer = peers_[receiver].answer;
   standing.targets = targets_of(receiver);
   if (backed_at_ != Time::min()) standing.backed_ago_ns = (now - backed_at_).count();

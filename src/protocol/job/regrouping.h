@@ -60,7 +60,9 @@ struct Standing {
   // From the controller.
   std::int32_t spares_left = 0;
   StopRequests stop;
-  bool sends_away = false;  // the receiver
+  // The receiver, if it reads this before then by its own clock. Later another controller may have
+  // sent away the other holder of its checkpoint files.
+  std::int64_t sends_away_until_ns = 0;
   WishAnswer answer;
 
   // A round of the controller's Survey with the cards of the receiver's targets, and the answer.
@@ -177,7 +179,8 @@ class Regrouping : private Controller::Port {
     bool is_gone = false;
     bool is_line_closed = false;
     Time lent_at = Time::min();  // when it was last heard before there was news
-    bool is_sent_away = false;
+    std::int64_t sent_away_until_ns = 0;
+    bool is_owed_a_drain = false;  // since that order has come too late
     WishAnswer answer;
   };
 
@@ -206,6 +209,7 @@ class Regrouping : private Controller::Port {
   void take_control(Time now);
   void tell_controller(KeeperId keeper, Time now);
   void run_controller(Time now);
+  void repeat_missed_drains(Time now);
   std::map<KeeperId, std::string> targets_of(KeeperId keeper) const;
   const std::string& card_of(KeeperId keeper) const;
   void begin_attempt() override;

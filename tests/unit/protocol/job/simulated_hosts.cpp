@@ -156,6 +156,7 @@ void Hosts::strike(const Fault& fault, KeeperId id) {
     for (Host& each : hosts_) each.has_signal_pending = each.has_keeper;
   }
   if (!is_awake(id) || !host.has_keeper) return;
+  if (kind == Kind::kStop) stop_asked_at_ = now_;
   if (kind == Kind::kDrain) host.drain_asked_at = std::min(host.drain_asked_at, now_);
   if (kind == Kind::kDrain || kind == Kind::kStop) {
     host.account.wish = {std::ssize(struck_),
@@ -423,7 +424,10 @@ void Hosts::do_work() {
     const bool has_saved = run_library(*attempt);
     if (attempt->stops.empty()) attempt->work_left -= kStep;
     if (!attempt->stops.empty() && has_saved) attempt->checkpoint_left -= kStep;
-    if (attempt->stops.empty() && attempt->began > stop_granted_at_)
+    // If all its machines were started after the user had asked, it is another run.
+    const auto is_old = [this](KeeperId id) { return hosts_[id].keeper_since <= stop_asked_at_; };
+    if (attempt->stops.empty() && attempt->began > stop_granted_at_ &&
+        std::ranges::any_of(attempt->roster, is_old))
       broken_ = "a job ran on after its stop had been granted";
     if (std::exchange(attempt->is_past_init, true)) continue;
     Time& first = working_since_ == kNever ? working_since_ : resumed_at_;

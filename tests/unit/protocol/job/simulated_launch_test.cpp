@@ -126,6 +126,25 @@ TEST_P(SimulatedLaunch, NoticesKeepersThatDoNotTellOfTheirCopies) {
   }
 }
 
+TEST(SimulatedJoin, AnOrderToLeaveThatAFaultHasHeldUpIsWeighedAgain) {
+  for (const unsigned seed : {4'757, 18'931})
+    EXPECT_EQ(Peers(Scenario::draw_with_copies(Mode::kJoin, seed)).run(), "");
+  for (Duration at = seconds(5); at < seconds(7); at += Hosts::kStep) {
+    Peers hosts({.mode = Mode::kJoin,
+                 .spares = 2,
+                 .checkpoint = Hosts::kStep,
+                 .faults = {{Kind::kDrain, seconds(5), 3}, {Kind::kDeaf, at, 3, 1, seconds(6)}}});
+    EXPECT_EQ(hosts.run(), "");
+    EXPECT_NE(hosts.last_roster()[3], 3);
+  }
+}
+
+TEST(SimulatedJoin, TwoControllersDoNotEachSendAwayOneOfTwoHolders) {
+  const Scenario job = Scenario::draw_with_copies(Mode::kJoin, 15'582);
+  EXPECT_EQ(Peers(job).run(), "");
+  EXPECT_EQ(Peers(job.requeued()).run(), "");
+}
+
 TEST_P(SimulatedLaunch, BothHoldersOfAPieceCanBeDrainedAtAnyInterval) {
   for (const Duration loading : {seconds(0), seconds(8)}) {
     for (Duration gap{}; gap < loading + seconds(7); gap += Hosts::kStep) {
