@@ -22,4 +22,8 @@ checkpoint for an earlier run's. The number now comes from the job's first plan.
 
 **Test.** `a_rerun_that_has_not_asked_to_resume_is_refused_and_keeps_the_checkpoint`, `machines_that_have_joined_are_one_run` and `CheckpointChoice.OnlyTheUsersWordResumesAnEarlierRun`.
 
-**Cost.** A job that is to be requeued needs one more line in its script. Whoever gives that line vouches for the input, and nothing checks it, not even a file that an argument names.
+**Cost.** A job that is to be requeued needs one more line in its script.
+
+**That fix was too weak.** The manual's own recipes gave that line, so a job that followed them was not protected at all, as a later review found. A name or `FRESH=0` now only consents.
+[The programs, arguments and files are compared](../checkpoint-inputs.md) all the same. `tests/launch/checkpoints/test_inputs.py` tests that, and has the changed input files again.
+Inherited variables, and files that no argument names, still cannot be seen.

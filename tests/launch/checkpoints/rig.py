@@ -1,5 +1,6 @@
 """Runs programs/saver.cpp, and reads its record."""
 
+import os
 import random
 import shutil
 import signal
@@ -87,6 +88,10 @@ class SaverTest(LaunchTest):
                 for node, disk in enumerate(disks)
             ]
         )
+
+    def need_bindfs(self):
+        if os.geteuid() != 0 or not shutil.which("bindfs") or not os.path.exists("/dev/fuse"):
+            self.skipTest("it needs root and bindfs")
 
     def leave_checkpoint(self, step=3, **keywords):
         run = self.saver(LEAVE_AT=step, **keywords)

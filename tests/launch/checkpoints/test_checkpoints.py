@@ -13,7 +13,6 @@ import ssh_hosts
 from checkpoints.rig import SAVER, SaverTest
 from harness import SECRET, wait_until
 from job_test import BUILD, SANITIZED, SLUICE, free_port
-from open_bug import open_bug
 
 SPARES = ("--restarts", 3, "--spares", 3)
 
@@ -294,7 +293,6 @@ class Restarts(SaverTest):
         self.assertRegex(runs[0].out, r"^\w+:\d+$")
         self.assertEqual(runs[0].out, runs[1].out)
 
-    @open_bug("returned-spare-is-not-asked", "is lost, since no whole copy")
     def test_a_spare_that_is_back_with_the_only_copy_is_asked_for_it(self):
         def run_on(disks, **more):
             job = ("-n", 4, "--nodes", 4, "--join", f"127.0.0.1:{free_port()}", "--job-name", "a")

@@ -53,6 +53,21 @@ class Restores(SaverTest):
         (self.directory / "stop").touch()
         self.assertEqual(first.code, 0)
 
+    def test_a_restart_looks_at_the_other_shelves_of_its_hosts(self):
+        """There the copies are until a rerun with the hosts in another order has made new ones."""
+        run = self.saver_on("abc", "--grace", 1, spares=1, UNTIL="stop", EVERY=0, interval=600)
+        self.wait_for("running", 2)
+        processes.send_signal([self.ranks()[0]], signal.SIGUSR1)
+        self.wait_for("committed", 2)
+        ranks = list(self.ranks().values())
+        processes.send_signal(ranks, signal.SIGSTOP)
+        for shelf in self.stored("machine-*", "a") + self.stored("machine-*", "b"):
+            shelf.rename(shelf.with_name("machine-9"))
+        (self.directory / "stop").touch()
+        processes.send_signal(ranks, signal.SIGKILL)
+        self.assertEqual(run.code, 0, run.err)
+        self.assertEqual(self.steps("resumed"), [0, *self.steps("committed")])
+
     def test_what_was_discarded_stays_so_after_the_fresh_run_has_finished(self):
         self.assertEqual(self.saver_on("ab", LEAVE_AT=3).code, 3)
         self.assert_finishes(self.saver_on("ac", fresh=1), [0], ranks=2)
@@ -201,8 +216,7 @@ class Folders(SaverTest):
         self.assertEqual(self.stored("lock", "public/far")[0].parent.stat().st_mode & 0o777, 0o700)
 
     def through_bindfs(self, options, *command, **variables):
-        if os.geteuid() != 0 or not shutil.which("bindfs") or not os.path.exists("/dev/fuse"):
-            self.skipTest("it needs root and bindfs")
+        self.need_bindfs()
         for folder in "export", "a", "b":
             (self.directory / folder).mkdir(exist_ok=True)
         mount = f"bindfs -o attr_timeout=0,entry_timeout=0,negative_timeout=0 {options} export"
@@ -232,6 +246,22 @@ class Folders(SaverTest):
             self.assertEqual(run.code, code, run.err)
             shutil.rmtree(self.directory / "local")
         self.assert_finishes(run, [3], ranks=2)
+
+    def test_a_finished_job_exits_while_its_shared_folder_hangs(self):
+        """The server stops as the program has ended."""
+        self.need_bindfs()
+        script = (
+            "mkdir export nfs; bindfs -f export nfs & export SERVER=$!; "
+            "until mountpoint -q nfs; do sleep 0.05; done; "
+            '"$@"; code=$?; kill -9 $SERVER; exit $code'
+        )
+        run = self.start_command(
+            *("unshare", "-m", "sh", "-c", script, "sh", SLUICE, "run", "-n", 1),
+            *("sh", "-c", '"$0" && kill -STOP $SERVER', SAVER),
+            env=self.variables(shared="nfs"),
+        )
+        self.assert_finishes(run, [0], ranks=1)
+        self.assertEqual(self.stored("*"), [])
 
     def test_a_folder_from_another_user_id_is_not_passed_over(self):
         self.leave_checkpoint(name="survey", shared="far")

@@ -208,8 +208,7 @@ class Files(ShellTest):
 
     def test_nor_is_one_that_is_edited_on_another_host(self):
         """The job sees its folder through bindfs, and so gets no event of the edit."""
-        if os.geteuid() != 0 or not shutil.which("bindfs") or not os.path.exists("/dev/fuse"):
-            self.skipTest("it needs root and bindfs")
+        self.need_bindfs()
         self.begin_anew()
         mount = "mkdir -p export nfs; bindfs -o attr_timeout=0,entry_timeout=0 export nfs"
         line = f"unshare -m sh -c '{mount}; {RUN} ./saver nfs/one; code=$?; umount nfs; exit $code'"

@@ -1,0 +1,47 @@
+# Comparing a rerun's input
+
+**The problem.** A name or `FRESH=0`, which the manual's recipes gave, [waived every comparison](bugs/rerun-with-other-input-resumes.md). A job resumed another input's checkpoint, and exited with 0.
+
+**The rule.** Consent and comparison are two things. Each rank's manifest has a list of names and digests, and `rules/inputs.cpp` compares it with the rerun's.
+
+## Where the record lives
+
+| Option | |
+|---|---|
+| A file beside the ledger | A shared folder that was out of order at the start would get pieces and no record. A missing record would then waive the comparison |
+| In the ledger | It has a fixed size, and ranks may have different programs and files |
+| **In each piece's manifest** | It travels with the bytes, under their checksum. But a refusal comes only after the fetch, and must remove what that has brought |
+
+That is format 2. A record with none of the new fields is still written as format 1, so the test of those bytes stands unchanged. A rerun keeps the record that it has resumed, so a wrapper may give each attempt other arguments.
+
+The job's number had to stay as it was, or old checkpoints would not be found. So what is new in it, such as Grid Engine's task, is mixed in only where it is present. Such a job
+first looks for an unfinished checkpoint of format 1 under the old number. `tests/launch/checkpoints/format-1.tar.gz` has five jobs that the release wrote.
+
+## Contents or dates
+
+Size and date refuse a script that writes its parameters anew at each requeue, and any file that is copied to each node. They also miss `cp -p`. Reading everything could take hours.
+So a file of up to 64 MiB is read, as is any program, and a larger one is known by its size, its date and 64 samples. Ranks that see the same path, size and date let one of them read for all.
+
+## Which files are outputs
+
+`--output image.sgy` looks like `--model vp.sgy`. A file that was not there at the start is ignored. For the others:
+
+| Option | |
+|---|---|
+| Whatever has changed by a commit | This was the first version. But users correct an input, and only then cancel the job. Its last commit took the file for an output, and the rerun gave the old result |
+| Whatever a rank has open for writing | Most programs close their output at once, and Fortran opens its inputs for writing too. Only write-only descriptors count by themselves |
+| fanotify, which tells a process its own writes | By its manual, a user needs Linux 5.13, and it would miss the program's children. Not tried |
+| Wrapping `open` | We do not patch the C library |
+| A file's date against the job's end | Nobody notes the end of a job that is killed, and the server has another clock |
+| **inotify, from one rank on each host** | It does not say who wrote. But a write on the login node gives no event, and a read shows an input |
+
+So a change is the job's own if it was made on one of its machines, unless the file was read there and was unchanged at the first commit. A change after the last commit leaves a mark at the next vote,
+at `MPI_Finalize` and at the exit. Two kinds of job are refused wrongly, and need the override: one that overwrites an old output for the first time and dies before any of those, and one that reads a file and first rewrites it
+after a commit. [One edit still passes.](bugs/input-edited-before-the-first-commit.md)
+
+A restart compares too, but only says what differs. A program is often rebuilt while its job runs, and the manual promises that a restart resumes.
+
+## `FRESH=1` at a requeue
+
+The same number of the scheduler's job is not enough: a user in `salloc` who gives `FRESH=1` twice means it twice. So the turn must differ too. If the input differs as well, the job is refused and nothing is discarded,
+since a false alarm would otherwise cost all its work. A script that loops over an inherited variable with `FRESH=1`, and is requeued, resumes the interrupted input in its first round. It needs a name for each.
