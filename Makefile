@@ -84,6 +84,7 @@ sim: all
 	nice build/tests/simulator --seeds $(SIM_SEEDS) --jobs $(SIM_JOBS) --marks
 
 fortran-sweep: all
+	cd tests/languages && PYTHONPATH=../support nice python3 -B unit_sweep.py --jobs $(SIM_JOBS)
 	cd tests/languages && PYTHONPATH=../support nice python3 -B buffer_sweep.py --jobs $(SIM_JOBS)
 
 compile-fuzz:

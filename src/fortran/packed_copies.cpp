@@ -1,18 +1,14 @@
 #include "fortran/packed_copies.h"
 
-#include <algorithm>
 #include <atomic>
 #include <bit>
+#include <iterator>
 #include <map>
 #include <mutex>
 #include <utility>
-#include <vector>
 
 namespace sluice::fortran {
 namespace {
-
-// Those that were freed unseen would otherwise add up.
-constexpr std::size_t kMostCopies = 256;
 
 struct PackedCopy {
   bool holds(std::uintptr_t start, std::size_t length) const {
@@ -26,11 +22,12 @@ struct PackedCopy {
   std::map<std::pair<int, const void*>, BufferUser> users = {};
 };
 
-// One thread's copies, oldest first. Other threads change only their users, so the owner may
+// One thread's copies, by address. One that was freed unseen stays until a later one overlaps it,
+// so the heap bounds their number. Other threads change only their users, so the owner may
 // search without the lock. A table is never freed: a later thread takes it over.
 struct Table {
   std::mutex mutex;
-  std::vector<PackedCopy> copies;
+  std::map<std::uintptr_t, PackedCopy> copies;
   std::atomic<bool> is_empty = true;
   std::atomic<bool> is_owned = true;
   Table* next = nullptr;
@@ -58,11 +55,12 @@ bool visit_copies_around(std::uintptr_t start, std::size_t bytes, const auto& vi
   for (Table* table = tables; table; table = table->next) {
     if (table->is_empty.load(std::memory_order_relaxed)) continue;
     const std::scoped_lock lock(table->mutex);
-    for (PackedCopy& copy : table->copies) {
-      if (!copy.holds(start, bytes)) continue;
-      visit(copy);
-      was_found = true;
-    }
+    const auto next = table->copies.upper_bound(start);
+    if (next == table->copies.begin()) continue;
+    PackedCopy& copy = std::prev(next)->second;
+    if (!copy.holds(start, bytes)) continue;
+    visit(copy);
+    was_found = true;
   }
   return was_found;
 }
@@ -71,13 +69,12 @@ bool visit_copies_around(std::uintptr_t start, std::size_t bytes, const auto& vi
 
 void note_packed(const void* copy, std::size_t bytes) {
   Table& table = own_table ? *own_table : take_table();
-  PackedCopy fresh{std::bit_cast<std::uintptr_t>(copy), bytes};
+  const PackedCopy fresh{std::bit_cast<std::uintptr_t>(copy), bytes};
   const std::scoped_lock lock(table.mutex);
-  std::erase_if(table.copies, [&](const PackedCopy& old) {
-    return old.holds(fresh.address, 1) || fresh.holds(old.address, 1);
-  });
-  if (table.copies.size() == kMostCopies) table.copies.erase(table.copies.begin());
-  table.copies.push_back(std::move(fresh));
+  auto first = table.copies.lower_bound(fresh.address);
+  if (first != table.copies.begin() && std::prev(first)->second.holds(fresh.address, 1)) --first;
+  table.copies.erase(first, table.copies.lower_bound(fresh.address + bytes));
+  table.copies.insert_or_assign(fresh.address, fresh);
   table.is_empty.store(false, std::memory_order_relaxed);
 }
 
@@ -95,11 +92,10 @@ void watch_if_packed(const BufferUser& user) {
 void discard_if_packed(const void* memory, BlockBytes* block_bytes) {
   Table* const table = own_table;
   if (!table) return;
-  const auto found =
-      std::ranges::find(table->copies, std::bit_cast<std::uintptr_t>(memory), &PackedCopy::address);
+  const auto found = table->copies.find(std::bit_cast<std::uintptr_t>(memory));
   if (found == table->copies.end()) return;
   std::unique_lock lock(table->mutex);
-  const auto users = std::move(found->users);
+  const auto users = std::move(found->second.users);
   table->copies.erase(found);
   table->is_empty.store(table->copies.empty(), std::memory_order_relaxed);
   lock.unlock();

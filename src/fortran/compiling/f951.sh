@@ -3,7 +3,7 @@
 # mpifort passes that option, and shows it to build systems.
 #
 # gfortran passes some buffers wrongly, in ways that the library cannot see. So this first asks the
-# compiler for a listing of its intermediate code. From that the awk files choose options under which
+# compiler for its parse tree and a listing of its code. From them the awk files choose options under which
 # the library can see the compiler's copies, and refuse the calls that would still go wrong.
 # The source is never edited.
 here=$(dirname "$0")
@@ -39,34 +39,23 @@ parse() {
     previous=$argument
     set -- "$@" "$argument"
   done
-  "$compiler" "$@" -fsyntax-only -fdiagnostics-color=never -w <"$input" 2>"$work/messages"
-}
-
-# Writes the complaints, the wishes, and the notes for the linker.
-inspect() {
-  : >"$work/wishes" >"$work/new_notes" >>"$work/tree" || exit
-  work=$work LC_ALL=C awk -v version="${version%%.*}" -v stays_in_line="$stays_in_line" \
-    -f "$here/parse_tree.awk" -f "$here/inspect.awk" -f "$here/values.awk" -f "$here/procedures.awk" \
-    -f "$here/pointers.awk" -f "$here/ranks.awk" -f "$here/options.awk" -f "$here/chains.awk" \
-    -f "$here/addresses.awk" -f "$here/pairs.awk" "$here/calls.txt" - <"$work/listing" >"$work/complaints" || exit
+  "$compiler" "$@" -fsyntax-only -fdiagnostics-color=never -w <"$input" 2>"$work/errors"
 }
 
 wishes() { grep -qx -e "$1" "$work/wishes"; }
 
+# Writes the complaints, the wishes, and the notes for the linker.
 # Some wrong calls crash the compiler, so the listing is read even if it has failed.
 examine() {
-  : >"$work/listing" || exit
-  parse "$@" "-fdump-tree-original-uid-asmname-lineno=$work/listing" >/dev/null
-  parsed=$?
-  mv "$work/messages" "$work/errors" || exit
-  inspect
-  if wishes tree; then
-    parse "$@" -fdump-fortran-original |
-      LC_ALL=C grep -aE -e "procedure name = |INQUIRY_(RE|IM)|symtree: |attributes: .*(DUMMY|DERIVED|MODULE-PROC)" \
-        -e " POINTER| EXTERNAL| ALLOCATABLE|^ *PROCEDURE.* => |\) % " >"$work/tree"
-    inspect
-  fi
-  cat "$work/new_notes" >>"$work/notes" || exit
+  : >"$work/listing" >"$work/wishes" || exit
+  { parse "$@" "-fdump-tree-original-uid-asmname-lineno=$work/listing" -fdump-fortran-original; echo $? >"$work/status"; } |
+    LC_ALL=C grep -aE -e "procedure name = |Formal namespace|code:|ENTRY |CALL |\[\(|symtree: |attributes: " \
+      -e "^ *PROCEDURE.* => |^ *\([a-z]" >"$work/tree"
+  [ $? -lt 2 ] && read -r parsed <"$work/status" || exit
+  work=$work LC_ALL=C awk -v version="${version%%.*}" -v stays_in_line="$stays_in_line" -v has_failed="$parsed" \
+    -f "$here/parse_tree.awk" -f "$here/inspect.awk" -f "$here/procedures.awk" -f "$here/values.awk" \
+    -f "$here/pointers.awk" -f "$here/ranks.awk" -f "$here/options.awk" -f "$here/chains.awk" \
+    -f "$here/addresses.awk" -f "$here/pairs.awk" "$here/calls.txt" - <"$work/listing" >"$work/complaints" || exit
 }
 
 refuse_if_need_be() { ! grep -a '' "$work/complaints" >&2 || exit 1; }

@@ -3,7 +3,7 @@
 # are parts of the same program, and see each line as this one leaves it.
 #
 # Names are read as the linker knows them, so a module's own mpi_ibcast is not taken for ours. The
-# first file is the table of calls. A row has a name, what the call does with its buffers, and their
+# first file is the table of calls. A row has the number of arguments, a name, what the call does with its buffers, and their
 # places among its arguments. It `uses` them only during the call, `keeps` them in a request, or does
 # that but `copies` the first if it is on the stack (see send_copy.h). It `holds` the memory of a
 # window or of buffered sends. A place ends in `w` if the call writes it, or `s` if on some ranks only.
@@ -17,7 +17,9 @@ function split_arguments(call, arguments,    text) {
   sub(/\);$/, "", text)
   gsub(/"([^"\\]|\\.)*"/, "", text)
   gsub(/->/, ".", text)
-  while (gsub(/\([^()]*\)|\[[^][]*\]|<[^<>]*>/, " ", text)) continue
+  gsub(/ [<>]+=? /, "?", text)
+  while (gsub(/\([^()]*\)|\[[^][]*\]|<[^<>]*>|[{][^{}]*[}]/, " ", text)) continue
+  if (text ~ /[][()<>{}]/) give_up("a call's arguments")
   gsub(/ /, "", text)
   return split(text, arguments, ",")
 }
@@ -48,6 +50,12 @@ function variable_of(argument) {
 function complaint(call, place, why) {
   sub(/_f(08|ts|08ts)(_large)?$/, "", call)
   return location ": mpifort: in " procedure ", argument " place " of " toupper(call) " is " why
+}
+
+# What cannot be read may hide any fault. If the compiler has failed, its own message says more.
+function give_up(what) {
+  if (!has_failed && !has_given_up++) print location ": mpifort: cannot make out " what " in the compiler's listing, so the" \
+    " use of MPI's buffers cannot be checked; leave out any -fdump options, or else report this"
 }
 
 function refuse(call, place, why) { print complaint(call, place, why) }
@@ -91,7 +99,7 @@ function is_doubtful(name,    line) {
 BEGIN { most_copied_bytes = 65536 }  # as in send_copy.cpp
 function is_too_long_to_copy(name) { return name in on_stack && on_stack[name] > most_copied_bytes }
 
-NR == FNR { rows[$1] = $0; next }
+NR == FNR { arguments_of_call[$2] = $1; rows[$2] = substr($0, length($1) + 2); next }
 
 match($0, /\[([^][]|\[[^][]*\])*:[0-9]+:[0-9]+\] /) {
   location = substr($0, RSTART + 1, RLENGTH - 3)
@@ -99,8 +107,18 @@ match($0, /\[([^][]|\[[^][]*\])*:[0-9]+:[0-9]+\] /) {
   gsub(/\[([^][]|\[[^][]*\])*:[0-9]+:[0-9]+\] /, "")
 }
 
-# ASYNCHRONOUS and VOLATILE put this word before a type, where no rule below expects it.
-{ gsub(/volatile /, "") }
+{
+  gsub(/"([^"\\]|\\.)*"/, "\"\"")
+  if (/:[0-9]+:[0-9]+\] /) give_up("the source's name")
+  $0 = without_dots($0)
+  # The compiler declares its own `free` long before any procedure of the program.
+  if ($1 ~ /^freeD\.[0-9][0-9][0-9]$/) sub(/free/, "__builtin_free")
+  # Only here can these be told from the program's names, which still have their numbers.
+  keyword = $1 ~ /^(if|while|switch|for|return|static|extern|typedef|#pragma)$/ ? $1 : ""
+  is_header = /^[^ {}]/ && / \(/ && !/^(__attribute__|;;|#pragma)|;$/
+  # ASYNCHRONOUS and VOLATILE put this word before a type, where no rule below expects it.
+  while (match($0, /[ (<]volatile [^(]/)) $0 = substr($0, 1, RSTART) substr($0, RSTART + 10)
+}
 
 # A name in BLOCK or ASSOCIATE may hide another, and the listing's braces do not show how far. Most rules
 # see names without their numbers, so such a name gets another spelling. plain_name() undoes that.
@@ -149,7 +167,7 @@ $2 == "=" && match($1, /^(__tmp_[A-Z]+)?[a-z0-9_$.]*D\.[0-9]+/) {
     gsub(/.*>\(|\)?;$/, "", selector)
     if (!(selector in may_have_gaps) && (selector !~ /^parm\./ || without_numbers(selector) in is_dense)) is_whole[name] = 1
     # Within SELECT TYPE, such a selector is allocatable, or else a pointer, which is packed.
-    if (name ~ /^__tmp/ && selector ~ /_dataD\.[0-9]+$/) delete may_have_gaps[name]
+    if (name ~ /^__tmp/ && selector ~ /[.>]_dataD\.[0-9]+$/) delete may_have_gaps[name]
   }
   # From version 15 on, a name for a pointer may be packed in line, which overlooks gaps; see below.
   if (name ~ /^arg_ptr\./ && before($NF, ".dataD.") in is_whole) is_a_packed_name[name] = 1
@@ -160,7 +178,6 @@ $2 == "=" && match($1, /^(__tmp_[A-Z]+)?[a-z0-9_$.]*D\.[0-9]+/) {
   }
 }
 $1 ~ /^memcpyD/ && $2 ~ /_rank_[0-9]/ && split_arguments($0, arguments) {
-  wish("tree")
   if ((procedure, without_numbers(arguments[2])) in is_contiguous_dummy) delete may_have_gaps[variable_of(arguments[1])]
   if ((name = without_numbers(arguments[2])) in dummy_place) ranked_dummy[variable_of(arguments[1])] = dummy_place[name]
 }
@@ -179,7 +196,13 @@ $1 ~ /^p?mpi[a-z0-9_]+D\.[0-9]+$/ && (call = without_underscores(without_numbers
 }
 
 { $0 = without_numbers($0) }
-/^[a-z]/ && / \(/ { procedure = $0; sub(/ \([^ ]*( .*)?$/, "", procedure); sub(/.* /, "", procedure) }
+# The type of a result may have parentheses too.
+is_header {
+  procedure = $0
+  while (gsub(/\([^()]*\)/, "", procedure)) continue
+  sub(/ +$/, "", procedure)
+  sub(/.* /, "", procedure)
+}
 
 # ---- The compiler's copies on the stack, with their sizes where the code gives them
 

@@ -32,7 +32,7 @@ $3 == "_gfortran_internal_pack" && ($1 in fault || array_of($1) in is_polymorphi
 # Without points-to analysis, any call may touch any variable whose address was taken.
 
 # OpenMP and OpenACC make their private copies after the listing.
-$1 == "#pragma" && /private[()]|reduction\(|linear\(/ { has_private_copies = 1 }
+keyword == "#pragma" && /private[()]|reduction\(|linear\(/ { has_private_copies = 1 }
 /^}/ { has_private_copies = 0 }
 
 # Any call may touch a module's variable, or what a dummy argument stands for. Values are never read again.
@@ -66,18 +66,13 @@ function may_keep_address(call, place) {
 # A binding may be overridden in another source.
 {
   for (nth = 1; select_call(nth); nth++) {
-    called_as[plain_name(callee), index($0, "->" callee " (") ? "" : linked_name_of_callee()] = 1
+    called_as[plain_name(callee), is_binding() ? "" : linked_name_of_callee()] = 1
   }
 }
 
-# Any name on a line with the type of a procedure pointer may be one, or a dummy procedure.
-/\(\*<T[0-9a-f]+>\)/ {
-  for (at = split($0, names, /[^a-z0-9_$]+/); at > 0; at--) called_as[plain_name(names[at]), ""] = 1
-}
-
-function is_called_by(name, linked_name,    names, at) {
+function is_called_by(name, called_name,    names, at) {
   if (definitions[name] > 1) return 0
-  for (at = names_for_callers(name, names); at > 0; at--) if (names[at] == linked_name) return 1
+  for (at = names_for_callers(name, names); at > 0; at--) if (names[at] == called_name) return 1
   return 0
 }
 

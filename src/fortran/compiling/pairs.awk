@@ -33,14 +33,14 @@ function spread_all(links, set,    why) {
 
 function tell_library(type, text) {
   printf ".section .note.sluice,\"a\",%%note; .balign 4; .long 7, %d, %d; .asciz \"Sluice\"; .balign 4; .ascii \"%s\"; .balign 4\n",
-    length(text), type, text >>(work "/new_notes")
+    length(text), type, text >>(work "/notes")
 }
 
 function publish(side, type, why,    symbol) {
   if (is_private(why)) return
   symbol = "\"mpifort: " why "\""
   printf ".section .sluice.%s,\"G\",%%progbits,\"%s: %s\",comdat; .globl %s; .hidden %s; %s: .byte 0\n",
-    side, side, why, symbol, symbol, symbol >>(work "/new_notes")
+    side, side, why, symbol, symbol, symbol >>(work "/notes")
   tell_library(type, why)
 }
 

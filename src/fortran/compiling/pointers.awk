@@ -2,7 +2,7 @@
 # Nearly all pointers are harmless, so one is refused only if it may be one that is seen to get gaps.
 
 function last_component(name) {
-  sub(/\.span.*/, "", name)
+  sub(/\.span([^a-z0-9_$].*)?$/, "", name)
   return sub(/.*[.>]/, "", name) && name ~ /^[a-z]/ ? name : ""
 }
 
@@ -19,7 +19,9 @@ function has_gaps_as(kind, pointer) { return pointer " points to a component and
 # Components and modules' variables have one name in all sources. A dummy argument or a result may
 # stand for any pointer. All others get gaps only where they are pointed, or handed to a procedure.
 function global_name(pointer) { return last_component(pointer) ? "%" last_component(pointer) : pointer ~ /^__.*_MOD_/ ? pointer : "" }
-function is_local(pointer) { return pointer ~ /^[a-z][a-z0-9_$]*$/ && !(pointer in dummy_place) }
+function is_local(pointer) { return pointer ~ /^[a-z][a-z0-9_$]*$/ && !(pointer in dummy_place) && !is_foreign(pointer) }
+# A host's dummy argument, or one in a common block.
+function is_foreign(pointer) { return pointer in names_a_shared_pointer && !(pointer in dummy_place || pointer in holds_address) }
 function local_name(pointer) { return pointer " of internal scope" }
 
 function argument_name(owner, place) { return "argument " place " of " plain_name(owner) }
@@ -33,10 +35,22 @@ function note_pointing(kind, pointer) {
   note_evidence(has_gaps_as(kind, "a pointer"))
   if (global_name(pointer)) note_evidence(has_gaps_as(kind, global_name(pointer)))
   if (pointer in dummy_place) note_evidence(has_gaps_as(kind, argument_name(procedure, dummy_place[pointer])))
-  if (pointer in dummy_place || pointer ~ /^__result/) note_evidence(has_gaps_as(kind, "a dummy argument"))
+  if (pointer in dummy_place || pointer ~ /^__result/ || is_foreign(pointer)) note_evidence(has_gaps_as(kind, "a dummy argument"))
+  if (is_foreign(pointer)) is_pointed_within[kind, pointer] = 1
+}
+is_header {
+  for (key in is_pointed_within) if (split(key, parts, SUBSEP) && parts[2] in dummy_place) note_pointing(parts[1], parts[2])
 }
 
-# Tracing needs the parse tree of most sources, so it is kept for the faults of old compilers.
+# A pointer with INTENT(IN) may be given points%x itself, and then has gaps as if it had been pointed there.
+function note_component_for_pointer(place,    kinds, at) {
+  for (at = split("class,in line,name" (version < 13 ? ",whole" : ""), kinds, ","); at > 0; at--) {
+    note_evidence(has_gaps_as(kinds[at], "a pointer"))
+    note_evidence(has_gaps_as(kinds[at], is_traced(kinds[at]) && is_direct_call() ? argument_name(callee, place) : "a dummy argument"))
+  }
+}
+
+# Tracing takes many notes, so it is kept for the faults of old compilers.
 function is_traced(kind) { return version < 14 && kind != "in line" && kind != "class" }
 
 function suspect_as(kind, name, text) {
@@ -52,11 +66,6 @@ function suspect_pointer(kind, pointer, text) {
 function names_only_allocatables(array) {
   array = last_component(array) ? global_name(array) : plain_name(array)
   return array in names_an_allocatable && !(array in names_a_pointer)
-}
-
-function is_allocatable(array) {
-  wish("tree")
-  return names_only_allocatables(array)
 }
 
 # ---- Where pointers may get the gaps of others
@@ -83,7 +92,6 @@ function is_called_directly(name) {
 
 function trace(kind, name, through, place,    is_global, origin) {
   if (!is_traced(kind) || is_private(name) && !((kind, before(name, " ")) in local_suspects)) return
-  wish("tree")
   is_global = name !~ / /
   if (is_global && !(name in names_an_array_pointer || substr(name, index(name, "_MOD_") + 5) in names_an_array_pointer)) return
   origin = is_called_directly(through) ? argument_name(through, place) : is_global ? "a dummy argument" : "a pointer"
@@ -94,7 +102,8 @@ function trace(kind, name, through, place,    is_global, origin) {
   for (nth = 1; select_call(nth); nth++) {
     if (without_underscores(callee) in rows) continue
     for (place = split_arguments(call_text, arguments); place > 0; place--) {
-      name = arguments[place]
+      if ((name = arguments[place]) in points_at) name = "&" points_at[name]
+      gsub(/@/, ".", name)
       if (sub(/^&/, "", name)) is_passed[name] = gives_target[name] = 1
       note_origin(array_of(name), callee, place)
     }
@@ -150,12 +159,12 @@ function note_handing_on(from, to) {
     if (bytes && span[pointer] > bytes) note_gaps(pointer)
     delete is_mistyped[pointer]
   }
-  if (field == "" && assigned !~ /^__tmp|_data;$/) line_of_whole_copy[pointer] = NR
+  if (field == "" && assigned !~ /^__tmp|[.>]_data;$/) line_of_whole_copy[pointer] = NR
   if (field == "" && assigned ~ /^[*(]*[a-z_].*[a-z0-9_$];$/) note_handing_on(before(assigned, ";"), pointer)
   # A descriptor that is copied whole gets another address only for a part of each element.
   is_moved = field ~ /data/ && line_of_whole_copy[pointer] == NR - 1
   is_aimed_at_part = field ~ /data/ && (pointer in has_gaps || assigned ~ /^\(void \*[^)]*\) &.*(\]\.|\)->)[a-z][a-z0-9_$.]*;$/)
-  if ((is_moved || is_aimed_at_part) && pointer !~ /^(parm|atmp|desc|class|cfi|D)\.|_data$/ && !(pointer in is_of_inner_block)) {
+  if ((is_moved || is_aimed_at_part) && pointer !~ /^(parm|atmp|desc|class|cfi|D)\.|[.>]_data$/ && !(pointer in is_of_inner_block)) {
     note_pointing("name", pointer)
     note_pointing("in line", pointer)
     note_pointing("class", pointer)
@@ -182,7 +191,7 @@ function judge_pointer(call, place, name,    text) {
   }
   # gfortran 12 drops the gaps of an associate name's pointer.
   if (version < 13 && name in doubtful_name && doubtful_name[name] in span_source &&
-      !is_allocatable(span_source[doubtful_name[name]])) {
+      !names_only_allocatables(span_source[doubtful_name[name]])) {
     suspect_pointer("name", pointer = span_source[doubtful_name[name]], text)
     if (pointer in dummy_place && !(doubtful_name[name] in is_of_derived_type)) is_packed_dummy[procedure, dummy_place[pointer]] = 1
   }

@@ -11,7 +11,7 @@ select_call(1) && callee ~ /^[a-z][a-z0-9_$]*\.[0-9]+$/ {
     dense_calls[plain_name(callee), place] += lies_in_one_piece(variable_of(arguments[place]))
   }
 }
-version < 15 && /^ / && $1 != "static" {
+version < 15 && /^ / && keyword != "static" {
   for (rest = $0; match(rest, /[a-z][a-z0-9_$]*\.[0-9]+/); rest = substr(rest, RSTART + RLENGTH)) {
     mentions[before(substr(rest, RSTART, RLENGTH), ".")]++
   }

@@ -3,17 +3,15 @@
 # ---- Parts of complex arrays. gfortran 12 passes the whole numbers for w%z%re, which leaves no trace
 # in the listing. So each part that the parse tree has must be seen here too.
 
-/complex\(kind/ { has_complex_numbers = 1 }
 /(REAL|IMAG)PART_EXPR/ && match($0, /(atmp|parm)\.[0-9]+/) { is_a_part[procedure, substr($0, RSTART, RLENGTH)] = 1 }
 
 function judge_part(call, place, name) {
-  has_buffers = 1
   judge_part_of_component(call, place, name)
   if ((procedure, array_of(name)) in is_a_part || array_of(name) ~ /^desc\./ && (procedure, name) in is_scalar_part ||
       name ~ /PART_EXPR/) {
-    parts_passed[procedure, call, place]++
+    parts_passed[unit_in_tree(), call, place]++
   } else {
-    location_of_whole[procedure, call, place] = location
+    location_of_whole[unit_in_tree(), call, place] = location
   }
 }
 $1 ~ /^desc\.[0-9]+\.data$/ && /PART_EXPR/ { is_scalar_part[procedure, before($1, ".data")] = 1 }
@@ -22,19 +20,20 @@ $1 ~ /^desc\.[0-9]+\.data$/ && /PART_EXPR/ { is_scalar_part[procedure, before($1
 # passed whole, the listing need not even show that it is complex.
 function judge_part_of_component(call, place, name,    key) {
   if (version >= 14) return
-  key = procedure SUBSEP call SUBSEP place
+  is_in_listing[key = unit_in_tree() SUBSEP call SUBSEP place] = 1
   if (name ~ /PART_EXPR/) parts_by_element[key]++
   else if (!is_a_copy[array_of(name)]) location_of_array[key] = location
-  if (has_complex_numbers || last_component(array_of(name)) || name ~ /^cfi\./) wish("tree")
 }
 version < 14 {
   for (nth = 1; select_call(nth); nth++) {
     if (without_underscores(callee) in rows) continue
-    call = plain_name(callee)
-    sub(/.*\./, "", call)
-    spellings = split(call names_in_tree[call], names, " ")
-    for (place = split_arguments(call_text, arguments); place > 0; place--) {
-      for (at = spellings; at > 0; at--) judge_part_of_component(names[at], place, variable_of(arguments[place]))
+    for (spelling = spellings_in_tree(spellings); spelling > 0; spelling--) {
+      if (!((unit_in_tree(), spellings[spelling]) in passes_a_component)) continue
+      hidden = hidden_arguments(spellings[spelling])
+      for (place = split_arguments(call_text, arguments); place > hidden; place--) {
+        name = arguments[place] in points_at ? points_at[arguments[place]] : variable_of(arguments[place])
+        judge_part_of_component(spellings[spelling], place - hidden, name)
+      }
     }
   }
 }
@@ -50,11 +49,11 @@ function location_of_crash(    line, found) {
 
 END {
   crash = location_of_crash()
-  if (crash != "" || has_complex_numbers && has_buffers) wish("tree")
   for (key in parts_in_source) {
     split(key, parts, SUBSEP)
     location = key in location_of_whole ? location_of_whole[key] : parts[2] ~ /^p?mpi/ ? crash : ""
     if (key in location_of_array && parts_of_components[key] + 0 > parts_by_element[key] + 0) location = location_of_array[key]
+    else if (version < 14 && key in parts_of_components && !(key in is_in_listing) && is_own_call(parts[2])) location = location_of_unit[parts[1]]
     else if (location == "" || parts_in_source[key] <= parts_passed[key] + 0) continue
     procedure = parts[1]
     refuse(parts[2], parts[3], "%re or %im of an array, which this gfortran cannot pass; send real(z) or" \
@@ -73,23 +72,41 @@ $1 ~ /^class\.[0-9]+\._data(\.data)?$/ && $2 == "=" {
   contents[before($1, "._data")] = variable_of(name)
 }
 
-function judge_polymorphic(call, place, name,    array, text, at, names) {
-  if (!(name in is_class_array) || (array = contents[name]) ~ /^atmp\./) return
-  wish("tree")
-  text = complaint(call, place, "a component for a polymorphic argument, or may point to one, for which gfortran" \
-    " passes other elements; pass a contiguous variable")
-  for (at = split(call names_in_tree[call], names, " "); at > 0; at--) {
-    if ((procedure, names[at], place) in is_given_a_component) break
+# Whether the parse tree has a part of each element for this argument. If it has no such call, any of the unit's may be meant.
+function may_be_a_component(place,    names, at, hidden) {
+  if (!(at = spellings_in_tree(names))) {
+    for (at = split(calls_in_tree[unit_in_tree()], names, " "); at > 0; at--) {
+      if ((unit_in_tree(), names[at]) in passes_a_component && is_own_call(names[at])) return 1
+    }
   }
-  if (at > 0 || array in has_gaps) print text
-  else if (array !~ /^(parm|D)\.|_data$/ && !is_allocatable(array)) suspect_pointer("class", array, text)
+  for (; at > 0; at--) {
+    hidden = hidden_arguments(names[at])
+    if ((unit_in_tree(), names[at], place - hidden) in is_given_a_component) return 1
+  }
+  return 0
 }
-{
+
+function judge_polymorphic(place, name,    array, text) {
+  if ((array = contents[name]) ~ /^atmp\./ && is_a_copy[array]) return
+  text = complaint(short_name(callee), place, "a component for a polymorphic argument, or may point to one, for which gfortran" \
+    " passes other elements; pass a contiguous variable")
+  if (may_be_a_component(place) || array in has_gaps) print text
+  else if (array ~ /^(atmp|D)\./ && !(array in span_source)) suspect(has_gaps_as("class", "a dummy argument"), text)
+  else {
+    if (array in span_source && array ~ /^(parm|D)\./) array = span_source[array]
+    if (array !~ /^(parm|D|atmp)\.|[.>@]_data$/ && !names_only_allocatables(array)) suspect_pointer("class", array, text)
+  }
+}
+
+/class\.|parm\.| D\./ {
   for (nth = 1; select_call(nth); nth++) {
-    if (call_text !~ /class\./) continue
-    call = plain_name(callee)
-    sub(/.*\./, "", call)
-    for (place = split_arguments(call_text, arguments); place > 0; place--) judge_polymorphic(call, place, variable_of(arguments[place]))
+    for (place = split_addresses(call_text, arguments); place > 0; place--) {
+      name = descriptor_at(arguments[place])
+      if (name in is_class_array) judge_polymorphic(place, name)
+      else if (name ~ /^parm\./ && !(without_underscores(callee) in rows) && spellings_in_tree(names) && may_be_a_component(place)) {
+        note_component_for_pointer(place)
+      }
+    }
   }
 }
 /^}/ { split("", is_class_array); split("", contents) }

@@ -300,7 +300,7 @@ def call_table():
         names = [function.f08_name(profiling) for profiling in (False, True)]
         if function.in_old_interfaces:
             names += [f"{prefix}{function.name}{end}" for prefix in ("", "P") for end in ("", "_fts")]
-        lines += [f"{name.lower()} {use} {places}\n" for name in names]
+        lines += [f"{len(function.arguments) + 1} {name.lower()} {use} {places}\n" for name in names]
     return "".join(lines)
 
 
