@@ -273,6 +273,7 @@ UNITS = {
         "start => post\ngot = start(@)",
         f"{POINTER} :: start\ninteger got(2)",
     ),
+    "alternate return": Unit(module(routine(arguments="*, d")), "call post(*10, @)\n10 continue"),
     "between comparisons": Unit(
         module(routine(arguments="low, d, high", declare="logical, value :: low, high")),
         "call post(ierr < 3, @, ierr > 2)",

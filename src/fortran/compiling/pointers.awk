@@ -44,7 +44,7 @@ is_header {
 
 # A pointer with INTENT(IN) may be given points%x itself, and then has gaps as if it had been pointed there.
 function note_component_for_pointer(place,    kinds, at) {
-  for (at = split("class,in line,name" (version < 13 ? ",whole" : ""), kinds, ","); at > 0; at--) {
+  for (at = split("class,in line,name,whole", kinds, ","); at > 0; at--) {
     note_evidence(has_gaps_as(kinds[at], "a pointer"))
     note_evidence(has_gaps_as(kinds[at], is_traced(kinds[at]) && is_direct_call() ? argument_name(callee, place) : "a dummy argument"))
   }
