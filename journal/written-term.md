@@ -38,3 +38,5 @@ A dead launcher leaves agents whose pulses still grow. They put up the sign as s
 **Cost.** One more process on each machine, two more threads in its agent, one descriptor for each rank and wrapper, and one `ftruncate` a second. Nothing changes on the path of messages.
 
 **What is left.** A fuse leaves with its agent, so ranks that freeze after their agent was killed have no lease. Nor have they before Linux 5.6, or if the agent cannot see them from its container.
+
+**A trap, found by reading.** The other ranks wait in `MPI_Init` for 5 minutes. With a longer term, every rerun would have timed out before it could remove the stale file. So that wait grows with the job's own limit and grace, and an agent that still runs out of it names the cure.

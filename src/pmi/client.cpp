@@ -74,8 +74,14 @@ Duration start_timeout(std::int32_t machines) {
       fmt::format("SLUICE_JOIN_TIMEOUT must be a time such as 10, 2.5s or 500ms, not '{}'", text));
 }
 
+// By default it leaves an agent the time to wait for the lease of an earlier job like ours.
 Duration arrival_timeout() {
-  return setting_in("SLUICE_JOIN_TIMEOUT").empty() ? std::chrono::minutes(5) : start_timeout(1);
+  using namespace std::chrono_literals;
+  if (!setting_in("SLUICE_JOIN_TIMEOUT").empty()) return start_timeout(1);
+  const Duration limit = silence_limit().chosen;
+  const Duration grace = parse_duration(setting_in("SLUICE_GRACE")).value_or(Duration{});
+  return std::max<Duration>(5min,
+                            (limit == SilenceLimit::kOff ? Duration{} : limit) + grace + 1min);
 }
 
 Client::Client()

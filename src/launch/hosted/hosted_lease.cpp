@@ -10,6 +10,7 @@
 #include "os/ancestors.h"
 #include "os/clock.h"
 #include "os/local_socket.h"
+#include "pmi/client.h"
 #include "pmi/meeting.h"
 #include "protocol/job/lease.h"
 
@@ -34,12 +35,22 @@ HostedLease::HostedLease(RunOptions options) : options_(std::move(options)) {
 void HostedLease::wait_for_earlier_job(pmi::StartWatch& watch, bool says_so) const {
   OrphanSign sign(options_);
   const Time began = os::now();
+  // The other ranks give up soon after, and could not say what to do.
+  const Duration timeout = pmi::arrival_timeout();
+  const Duration patience = timeout - std::min<Duration>(timeout / 4, std::chrono::seconds(10));
   while (true) {
+    const Duration waited = os::now() - began;
     if (sign.is_up_in_the_folder() || sign.is_up_on_this_host()) {
       if (std::exchange(says_so, false)) dprintf(STDERR_FILENO, "sluice: %s\n", kWaitsForOrphans);
-      if (os::now() > began + sign.longest_wait()) throw LaunchError(kOrphansStay);
+      if (waited > sign.longest_wait()) throw LaunchError(kOrphansStay);
+      if (waited > patience) {
+        throw LaunchError(fmt::format(
+            "the ranks of an earlier job may still run; raise SLUICE_JOIN_TIMEOUT to {} to wait "
+            "for them, or remove .sluice-fronts-* if you know that they are dead",
+            std::chrono::ceil<std::chrono::seconds>(sign.longest_wait()).count()));
+      }
     } else if (!sign.has_seen_a_pulse() ||
-               os::now() > began + SrunWatch::kTimeToNotice + kPulseInterval) {
+               waited > std::min(SrunWatch::kTimeToNotice + kPulseInterval, patience / 2)) {
       return;  // a job whose launcher had just died has put up its sign by now
     }
     watch.wait_for_input(-1, os::now() + kHeartbeatInterval);
