@@ -38,3 +38,23 @@ A test with little room found a leak in the first form: once the job had gone ba
 
 A probe before each use leaves a gap, and a deadline for a whole copy cannot fit both 1 MB and 1 TB. So each use runs on a thread, and is given up when it has *stood still* for 15 s and 50 ms for each rank. A copy is given up only when no rank's copy moves.
 It is synced every 8 MiB, since otherwise the page cache takes it all at once and the last sync stands still for the whole time. A hang that begins before the first commit costs that commit one such wait, because its ledger must be in the folder. Later commits do not wait.
+
+## What it costs
+
+`bench/checkpoints/run.py speed` and `bench/interface_cost.c`, on an idle EPYC of 32 cores, three runs of each commit in turn. Two machines have 8 ranks each, and links of 25 Gbit/s.
+
+| | `960cbcf4` | `3e23a140` |
+|---|---|---|
+| a commit of 1 MiB a rank, in ms | 6 | 7 |
+| of 26 MiB | 80 to 85 | 81 to 85 |
+| of 256 MiB | 732 to 749 | 733 to 741 |
+| a restore of 256 MiB | 359 to 371 | 377 to 395 |
+| a blocking send to oneself and its receive, in ns | 129 to 130 | 135 to 137 |
+| a nonblocking exchange | 140 to 141 | 139 to 140 |
+
+A sum, which counts nothing, rose by 3 ns too, so part of those 6 ns is the layout of the code. We did not time a drain, or a local folder on a disk, which now pays for its syncs.
+
+## Under a real limit on memory
+
+`make audit-guests` runs three commits in a guest whose cgroup allows 110 MiB. All succeed with small files. With larger ones the second is refused at `begin`, or the first before its copies, and the kernel kills nobody.
+Our first program for that was killed all the same, since it built each file twice in its own memory. We thought of keeping room for the ranks' peak use. But a job that asks for just its peak at the start would then never commit, so the manual names the case instead.
