@@ -56,5 +56,6 @@ A sum, which counts nothing, rose by 3 ns too, so part of those 6 ns is the layo
 
 ## Under a real limit on memory
 
-`make audit-guests` runs three commits in a guest whose cgroup allows 110 MiB. All succeed with small files. With larger ones the second is refused at `begin`, or the first before its copies, and the kernel kills nobody.
+`make audit-guests` runs three commits of each of twelve sizes, in a guest whose cgroup allows 110 MiB. All succeed with small files. With larger ones the second is refused at `begin`, or the first before its copies, and the kernel kills nobody.
+That took a fix. Where the copies only just fitted, a rank was killed in one of two runs that ended, since the check left nothing for the buffers and sockets on their way. It now keeps 16 MiB for each rank.
 Our first program for that was killed all the same, since it built each file twice in its own memory. We thought of keeping room for the ranks' peak use. But a job that asks for just its peak at the start would then never commit, so the manual names the case instead.

@@ -147,7 +147,7 @@ const char* Checkpoints::begin() {
     let_leftovers_give_way(job_);
     team_.do_together([&] {  // all have swept by now
       if (!job_.is_first_on_machine()) return;
-      job_.local.expect_memory_for(machines_bytes_);
+      job_.local.expect_memory_for(machines_bytes_, job_.share().of);
       room_at_begin_ = room_on_disk(job_.local.path());
     });
   } catch (const Refusal&) {
@@ -258,7 +258,8 @@ void Checkpoints::make_whole(const Stamp& stamp) {
   const std::vector<std::uint64_t> sizes = team_.gather_one(manifest.bytes());
   fit_holders(job_, sizes);
   team_.do_together([&] {
-    if (job_.is_first_on_machine()) job_.local.expect_memory_for(growth_by_copies(job_, sizes));
+    if (job_.is_first_on_machine())
+      job_.local.expect_memory_for(growth_by_copies(job_, sizes), job_.share().of);
   });
 
   const std::vector<RankId>& holders = job_.holders;

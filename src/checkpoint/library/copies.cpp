@@ -22,7 +22,7 @@ void expect_room_to_spare(const Job& job, std::span<const std::uint64_t> sizes) 
   for (RankId rank = 0; rank < job.team.size(); ++rank) {
     if (is_here(job, rank) || is_here(job, job.holders[rank])) need += sizes[rank];
   }
-  job.local.expect_memory_for(need);
+  job.local.expect_memory_for(need, job.share().of);
   refuse_filled_disk(job.local.path(), room_on_disk(job.local.path()), need);
 }
 
@@ -90,7 +90,7 @@ std::string copy_again(const Job& job, std::span<const RankId> holders) {
   std::uint64_t growth = 0;
   for (const RankId rank : lacking) growth += is_here(job, holders[rank]) ? sizes[rank] : 0;
   std::string trouble = team.first_trouble(trouble_of([&] {
-    if (job.is_first_on_machine()) job.local.expect_memory_for(growth);
+    if (job.is_first_on_machine()) job.local.expect_memory_for(growth, job.share().of);
   }));
   if (!trouble.empty()) return trouble;
 

@@ -13,7 +13,7 @@ bool has_room_for_a_commit(const Job& job, std::span<const std::uint64_t> sizes)
   for (const RankId rank : job.layout.machines()[job.machine()].ranks) need += sizes[rank];
   need += need / 8;  // files grow
   return trouble_of([&] {
-           job.local.expect_memory_for(need);
+           job.local.expect_memory_for(need, job.share().of);
            refuse_filled_disk(job.local.path(), room_on_disk(job.local.path()), need);
          })
       .empty();

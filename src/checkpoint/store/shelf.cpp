@@ -59,14 +59,17 @@ Path Shelf::used_file(std::uint64_t epoch, RankId rank) const {
   return path_ / fmt::format("{}{:x}-{}", kUsedPrefix, epoch, rank);
 }
 
-void Shelf::expect_memory_for(std::uint64_t bytes) const {
+void Shelf::expect_memory_for(std::uint64_t bytes, int ranks) const {
+  // For the buffers and sockets through which the copies pass.
+  const std::uint64_t reserve = ranks * 16 * kMiB;
   struct statfs disk {};
   if (bytes < kMiB || statfs(path_.c_str(), &disk) != 0 || disk.f_type != TMPFS_MAGIC) return;
-  if (const std::uint64_t room = os::free_memory(); room < bytes) {
+  if (const std::uint64_t room = os::free_memory(); room < bytes + reserve) {
     throw std::runtime_error(
-        fmt::format("{} needs {} MiB more of memory, and {} MiB is left; SLUICE_CHECKPOINT_LOCAL "
+        fmt::format("{} needs {} MiB more of memory, and {} MiB is left, of which the ranks need "
+                    "{}; SLUICE_CHECKPOINT_LOCAL "
                     "can name a disk",
-                    path_.native(), bytes / kMiB, room / kMiB));
+                    path_.native(), bytes / kMiB, room / kMiB, reserve / kMiB));
   }
 }
 

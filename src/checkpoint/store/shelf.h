@@ -36,7 +36,7 @@ class Shelf {
   Path used_file(std::uint64_t epoch, RankId rank) const;
 
   // A full disk fails a write, but full memory gets a process killed. This throws instead.
-  void expect_memory_for(std::uint64_t bytes) const;
+  void expect_memory_for(std::uint64_t bytes, int ranks) const;
 
   // Until this process ends. False if another has it.
   bool lock();

@@ -94,8 +94,9 @@ class Guests(unittest.TestCase):
         self.assertEqual(events["oom_kill"], 0)
 
     def test_checkpoints_that_outgrow_the_limit_fail_and_kill_nobody(self):
-        """With these sizes all fit; the second one's files do not; and the first one's copies."""
-        for megabytes, committed in (2, 3), (20, 1), (32, 0):
+        """The sizes lie close together where the files and their copies only just fit."""
+        counts = []
+        for megabytes in 2, 6, 9, 10, 11, 12, 16, 18, 19, 20, 21, 32:
             name = f"commits-{megabytes}"
             folder, cgroup = guests[0].shared / name, f"{CGROUPS}/{name}"
             folder.mkdir()
@@ -111,9 +112,10 @@ class Guests(unittest.TestCase):
             self.assertEqual([each.wait() for each in launchers], [0, 0], launchers[0].output)
             self.assertIn("oom_kill 0", guests[1].run(f"cat {cgroup}/memory.events"))
             outcomes = [line for line in launchers[0].output.splitlines() if line[:5] == "step:"]
-            self.assertEqual(outcomes[:committed], ["step: committed"] * committed)
+            counts.append(committed := outcomes.count("step: committed"))
             self.assertEqual(["more of memory" in line for line in outcomes[committed:]],
                              [True] * (3 - committed), outcomes)
+        self.assertEqual((counts[0], 1 in counts, counts[-1]), (3, True, 0), counts)
 
     def test_the_killer_takes_a_rank(self):
         for launcher in self.run_out_of_memory("--newest habits").launchers:
