@@ -23,7 +23,6 @@ function note_parts(line, unit, call,    depth, place, at, character, text) {
     text = text character
     if (character != ")" || --depth > 1) continue
     if (depth < 1) return
-    if (text ~ /^\(\*[0-9]/) continue  # a label for an alternate return is not passed
     place++
     if (text !~ /^\(([a-z][a-z0-9_$]* = )?name.*(FULL|:)/) continue
     if (outline_of(text) ~ /(FULL|:)[^()]*\)( % [a-z]| INQUIRY_(RE|IM)|\()/) {

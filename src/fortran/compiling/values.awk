@@ -80,6 +80,8 @@ function may_be_a_component(place,    names, at, hidden) {
     }
   }
   for (; at > 0; at--) {
+    # The labels of alternate returns have places in the tree alone.
+    if ($1 ~ /^_result_/ && (unit_in_tree(), names[at]) in passes_a_component) return 1
     hidden = hidden_arguments(names[at])
     if ((unit_in_tree(), names[at], place - hidden) in is_given_a_component) return 1
   }
