@@ -1,9 +1,11 @@
-# A spare that has the only whole copy of a checkpoint is not asked for it
+# A spare that had the only whole copy of a checkpoint was not asked for it
 
 **Found by.** An independent tester.
 
-**How it shows.** Two machines that hold each other's copies are replaced together, and one of them comes back as a spare with its disk. The restore says that the checkpoint is lost, and goes back to the shared folder or fails. No value is wrong.
+**How it showed.** Two machines that held each other's copies were replaced together, and one came back as a spare with its disk. The restore said that the checkpoint was lost.
 
-**Still open.** Only ranks read and send checkpoints, and a spare has none. Either its keeper must serve the files, or the controller must learn from the failed restore whom to seat. Neither has been tried.
+**Cause.** Only ranks read checkpoints, and a spare has none.
 
-**Test.** Expected to fail: `test_a_spare_that_is_back_with_the_only_copy_is_asked_for_it` in `tests/launch/checkpoints/test_checkpoints.py`.
+**Fix.** Its keeper reports what it has, and it gets a seat; see [the design](../controller-knows-the-copies.md).
+
+**Test.** `test_a_spare_that_is_back_with_the_only_copy_is_asked_for_it` in `tests/launch/checkpoints/test_checkpoints.py`.

@@ -7,6 +7,8 @@ The reproduction of [the like bug with an idle host](finished-job-runs-again-aft
 
 **Cause.** Such an end looks just like that of ranks which got the shutdown's SIGTERM first, saved a checkpoint and left a job half done.
 
-**Still open.** Sluice cannot see a signal that a rank handles, and the other entry says why wrapping the handler does not serve. Of the two mistakes, running a finished job again is the safer.
+**Fixed for programs with the checkpoint library,** which vouches that no rank had a signal up to `MPI_Finalize`, unless a rank still has a handler as it exits. `tests/launch/checkpoints/test_desk.py` shows that.
+
+**Still open for others.** Sluice cannot see a signal that a rank handles, and the other entry says why wrapping the handler does not serve. Of the two mistakes, running a finished job again is the safer.
 
 **Test.** Expected to fail: `test_nor_when_a_host_shuts_down_just_after_its_ranks_end` in `tests/launch/signals/test_who_asked.py`.

@@ -25,10 +25,12 @@ class Table(SaverTest):
     def begin(self, machines, spares):
         (self.directory / "loaded").touch()
         self.machines = machines
-        line = "-n", machines, "--restarts", 3, "--spares", spares, *LOADS
+        line = "-n", machines, "--restarts", 3, "--spares", spares, "--grace", 60, *LOADS
         self.jobs = self.launch(machines, machines + spares, line,
                                 self.variables(UNTIL="stop", EVERY=3, local="/run/disk"))
         self.wait_for("committed", machines)
+        for host in range(machines, machines + spares):
+            wait_until(lambda host=host: "sluice-sweeper" in self.processes_on(host).values(), "it")
 
     def drain(self, host):
         return self.start_command(*self.network.on(host), SLUICE, "drain", network.address(host))

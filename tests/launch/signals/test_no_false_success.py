@@ -110,9 +110,9 @@ class OnOneHost(Table, LaunchTest):
 
     def test_a_signal_after_the_end_of_ranks_without_mpi_stops_nobody(self):
         for options in (), ("--restarts", 1):
-            runs = self.start_nodes(2, "-n", 2, "--no-mpi", *options, "/bin/echo", "finished")
-            wait_until(lambda runs=runs: self.printed(runs, "finished") == 2
-                       and "echo" not in self.processes().values(), "the ranks' end")
+            runs = self.start_nodes(2, "-n", 2, "--no-mpi", *options, "sh", "-c", "echo $$")
+            wait_until(lambda runs=runs: all(run.out and not processes.status(int(run.out))
+                                             for run in runs), "the ranks to be collected")
             self.signal_at_once([run.pid for run in runs])
             self.assert_succeeds(*runs)
 

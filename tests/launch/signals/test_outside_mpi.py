@@ -45,6 +45,7 @@ class OnOneHost(LaunchTest):
                 self.assertEqual(run.lines("resumed"), [])
                 os.kill(run.pid, number)
                 self.assertEqual(run.code, 143 if number == signal.SIGTERM else 0, run.err)
+                self.assertRegex(run.err, "counts as unfinished|checkpoint is kept")
                 (self.directory / "go").touch()
                 run = self.start("-n", 2, *form, WRITER, "after", "commits", env=env)
                 self.assertEqual((run.code, run.lines("resumed")), (0, ["resumed"] * 2), run.err)

@@ -82,7 +82,7 @@ std::string Hosts::judge_the_end() const {
   if (grave + (drains > 0) > job_.restarts || victims + drains > job_.spares) return "";
   if (!has_succeeded_)
     return "a job failed with a spare for each loss and a restart for each fault";
-  if (const std::string loss = grave == 1 && victims == 1 ? judge_signal() : ""; !loss.empty())
+  if (std::string loss = grave == 1 && victims == 1 ? judge_signal() : ""; !loss.empty())
     return loss;
   // Either end of a path may be replaced, and the larger side of a switch stays.
   if (job_.is_requeued || struck_.size() != 1 || struck_[0].kind == Kind::kPath ||

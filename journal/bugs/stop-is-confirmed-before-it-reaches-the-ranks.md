@@ -1,0 +1,11 @@
+# Under `--join`, a stop could be confirmed and then forgotten
+
+**Found by.** The simulator of launches.
+
+**How it showed.** The few keepers that knew of it were all started afresh, and the job ran on.
+
+**Cause.** It was confirmed once more keepers than there are spares had it.
+
+**Fix.** It is confirmed once every machine has it, or the job has ended. Meanwhile `sluice stop` says that it waits. If all machines are started afresh, that is a new run.
+
+**Test.** `test_a_stop_waits_for_a_machine_that_is_silent` in `tests/launch/restarts/test_refused_drains.py`.
