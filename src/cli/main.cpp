@@ -12,6 +12,7 @@
 #include "launch/process/program.h"
 #include "launch/process/signals.h"
 #include "launch/run.h"
+#include "launch/starters/signal_step.h"
 #include "launch/starters/starter.h"
 #include "launch/status/stacks/stacks.h"
 #include "os/close_range.h"
@@ -67,6 +68,8 @@ void dispatch(const std::string& own_name, const Arguments& arguments) {
     run({.arguments = {arguments.begin() + 1, arguments.end()}});
   } else if (command == launch::kKeeperCommand) {
     launch::run_keeper();
+  } else if (command == launch::kListenerCommand) {
+    launch::listen_to_slurm();
   } else if (command == "status") {
     show_status({arguments.begin() + 1, arguments.end()});
   } else if (command == "drain") {

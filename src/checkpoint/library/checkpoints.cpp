@@ -18,16 +18,6 @@
 namespace sluice::checkpoint {
 namespace {
 
-Time deadline_of(const Desk* desk) {
-  Time deadline = desk ? desk->deadline.load() : kNever;
-  const std::int64_t left =
-      number_in(variable("SLURM_JOB_END_TIME")).value_or(0) - std::time(nullptr);
-  // One that has passed has been extended.
-  if (left > 0 && left < INT32_MAX)
-    deadline = std::min(deadline, os::now() + std::chrono::seconds(left));
-  return deadline;
-}
-
 std::uint64_t machines_part_of(const Job& job, const std::vector<std::uint64_t>& sizes) {
   std::uint64_t sum = 0;
   for (const RankId rank : job.layout.machines()[job.machine()].ranks) sum += sizes[rank];
@@ -45,7 +35,7 @@ void refuse_different_calls(const Ballot& result) {
 }  // namespace
 
 Checkpoints::Checkpoints(const Team& team)
-    : job_(team), team_(team), votes_(team), deadline_(deadline_of(job_.desk)) {
+    : job_(team), team_(team), votes_(team), deadline_(team, job_.desk) {
   if (!job_.settings.shared.empty()) sharing_.emplace(job_);
 }
 
@@ -82,22 +72,23 @@ void Checkpoints::get_ready() {
   if (!has_restored_) restore();
 }
 
+Duration Checkpoints::lead() const {
+  return lead_before_deadline(cost_, sharing_ ? sharing_->cost() : Duration{}, pace_.step());
+}
+
 Ballot Checkpoints::ballot() const {
   if (job_.desk && has_had_sigterm()) job_.desk->has_rank_had_sigterm = true;
   const Time now = os::now();
-  const Duration lead =
-      lead_before_deadline(cost_, sharing_ ? sharing_->cost() : Duration{}, pace_.step());
   Ballot own{.is_leaving = job_.desk && job_.desk->is_leaving,
              .is_stopping = has_had_sigterm() || (job_.desk && job_.desk->is_stopping),
-             .is_ending = job_.desk && job_.desk->is_ending,
-             .is_near_deadline = now + lead >= deadline_,
+             .is_ending = has_had_last_warning() || (job_.desk && job_.desk->is_ending),
+             .is_near_deadline = deadline_.is_near(lead()),
              .owes_death = owes_death(),
              .is_sharing = sharing_ && sharing_->is_busy()};
   own.is_due = now >= interval_ends_at_ || has_had_sigusr1() || own.owes_death ||
                (own.is_leaving && !answered_.is_leaving) ||
                (own.is_stopping && !answered_.is_stopping) ||
-               (own.is_ending && !answered_.is_ending) ||
-               (own.is_near_deadline && !answered_.is_near_deadline);
+               (own.is_ending && !answered_.is_ending) || deadline_.wants_commit(lead());
   return own;
 }
 
@@ -185,8 +176,8 @@ void Checkpoints::commit() {
   const Ballot result = votes_.hold(own);
   refuse_different_calls(result);
   // Another machine's notice may still come, but a stop is the whole job's.
-  answered_ = {own.is_leaving != 0, result.is_stopping != 0, result.is_ending != 0,
-               answered_.is_near_deadline || result.is_near_deadline != 0};
+  answered_ = {own.is_leaving != 0, result.is_stopping != 0, result.is_ending != 0};
+  if (own.is_near_deadline != 0) deadline_.note_commit(lead());
   must_die_ = result.owes_death != 0;
 
   std::optional<Refusal> refusal;
@@ -396,6 +387,7 @@ void Checkpoints::end_commit() {
 // The next run may have none of these machines, so the newest checkpoint is shared too.
 void Checkpoints::on_finalize() {
   mark_new_outputs();
+  deadline_.stop_watching();
   if (job_.desk && job_.is_first_on_machine()) job_.desk->work = Desk::Work::kUnfinished;
   Ballot own = ballot();
   own.finalizing_rank = team_.rank();

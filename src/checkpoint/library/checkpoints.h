@@ -1,6 +1,7 @@
 // The four calls, and what lasts from one to the next. All are collective, and throw a Refusal.
 #pragma once
 
+#include "checkpoint/library/deadline.h"
 #include "checkpoint/library/sharing.h"
 #include "checkpoint/library/votes.h"
 
@@ -24,10 +25,10 @@ class Checkpoints {
     bool is_leaving = false;
     bool is_stopping = false;
     bool is_ending = false;
-    bool is_near_deadline = false;
   };
 
   void get_ready();
+  Duration lead() const;
   Ballot ballot() const;
   void vote();
   void count(const Ballot& result);
@@ -54,7 +55,7 @@ class Checkpoints {
   Votes votes_;
   VotingPace pace_;
   Chore sweeper_;
-  Time deadline_ = kNever;
+  Deadline deadline_;
 
   bool has_restored_ = false;
   bool has_resumed_ = false;

@@ -9,6 +9,8 @@
 #include <cstdio>
 #include <utility>
 
+#include "base/schedulers.h"
+
 namespace sluice::checkpoint {
 namespace {
 
@@ -26,9 +28,16 @@ std::size_t actions_known = 0;
 std::array<bool, NSIG> was_ever_handled;
 std::atomic<bool> has_sigusr1_come = false;
 std::atomic<bool> has_sigterm_come = false;
+std::atomic<bool> has_warning_come = false;
 std::atomic<bool> is_death_owed = false;
 std::atomic<bool> has_program_heard = false;
 std::atomic<pid_t> rank_process = 0;
+
+const bool is_sigint_a_stop = is_sigint_a_schedulers_stop();
+const bool is_sigusr2_a_warning = is_sigusr2_a_schedulers_warning();
+
+bool is_stop(int signal) { return signal == SIGTERM || (signal == SIGINT && is_sigint_a_stop); }
+bool is_warning(int signal) { return signal == SIGUSR2 && is_sigusr2_a_warning; }
 
 bool is_handler(const struct sigaction& action) {
   return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN;
@@ -55,10 +64,11 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   if (programs.sa_handler == SIG_DFL && action_for(signal).sa_sigaction == on_signal<kSlot>) {
     // A forked child is none of our business.
     if (getpid() != rank_process) raise_unhandled(signal);
-    if (signal == SIGTERM) is_death_owed = true;
+    if (is_stop(signal)) is_death_owed = true;
   }
   if (signal == SIGUSR1) has_sigusr1_come = true;
-  if (signal == SIGTERM) has_sigterm_come = true;
+  if (is_stop(signal)) has_sigterm_come = true;
+  if (is_warning(signal)) has_warning_come = true;
   if (!is_handler(programs)) return;
   has_program_heard = true;
   (programs.sa_flags & SA_SIGINFO) != 0 ? programs.sa_sigaction(signal, info, context)
@@ -79,7 +89,9 @@ void catch_signal(int signal) {
   struct sigaction action = action_for(signal);
   if (slot_of(action) != kMostActions) return;
   was_ever_handled[signal] |= is_handler(action);
-  const bool asks_for_a_checkpoint = signal == SIGUSR1 || signal == SIGTERM;
+  // `sluice run` has the ranks ignore a scheduler's SIGINT, and sends them SIGTERM for it.
+  if (signal == SIGINT && action.sa_handler == SIG_IGN) return;
+  const bool asks_for_a_checkpoint = signal == SIGUSR1 || is_stop(signal) || is_warning(signal);
   if (!asks_for_a_checkpoint && !is_handler(action)) return;
 
   std::size_t slot = 0;
@@ -113,8 +125,11 @@ void catch_signals() {
 
 // SIGUSR1 stays caught: a request that comes too late must not kill a job that has finished.
 void release_signals() {
-  if (const std::size_t slot = slot_of(action_for(SIGTERM)); slot != kMostActions)
-    sigaction(SIGTERM, &programs_actions[slot], nullptr);
+  for (const int signal : {SIGTERM, SIGINT}) {
+    if (const std::size_t slot = slot_of(action_for(signal));
+        slot != kMostActions && is_stop(signal))
+      sigaction(signal, &programs_actions[slot], nullptr);
+  }
 }
 
 bool can_program_hear(int signal) {
@@ -127,6 +142,7 @@ bool has_program_heard_a_signal() { return has_program_heard; }
 bool has_had_sigusr1() { return has_sigusr1_come; }
 void forget_sigusr1() { has_sigusr1_come = false; }
 bool has_had_sigterm() { return has_sigterm_come; }
+bool has_had_last_warning() { return has_warning_come; }
 bool owes_death() { return is_death_owed; }
 
 void die_of_sigterm() {

@@ -16,6 +16,8 @@ bool has_program_heard_a_signal();
 // By a handler or by sigwait(). Otherwise it cannot be stopping because of that signal.
 bool can_program_hear(int signal);
 bool has_had_sigterm();
+// A scheduler has said by SIGUSR2 that it is about to end the job.
+bool has_had_last_warning();
 // The program has no handler, so that without us it would be dead.
 bool owes_death();
 [[noreturn]] void die_of_sigterm();

@@ -4,6 +4,7 @@
 
 #include "launch/process/birthmark.h"
 #include "launch/process/file_limit.h"
+#include "launch/process/signals.h"
 #include "os/argument_list.h"
 #include "os/clock.h"
 #include "os/output_pipes.h"
@@ -33,6 +34,7 @@ struct Plan {
   for (const int fd : plan.kept) fcntl(fd, F_SETFD, 0);
   setrlimit(RLIMIT_NOFILE, &plan.file_limit);
   plan.cpus.confine_calling_thread();
+  leave_schedulers_signals_to_us();
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);

@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "base/check.h"
+#include "base/schedulers.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
 #include "os/process_state.h"
@@ -46,6 +47,8 @@ Time latest_at{};
 int interrupts_so_far = 0;
 bool was_sigterm_relayed = false;
 bool was_sigterm_parents = false;
+bool has_had_lsfs_sigint = false;
+Time sigterm_is_expected_until{};  // as the second word of one request
 
 // Of two pending signals the kernel gives us the lower number first, whichever was sent first.
 bool comes_with_sigterm() {
@@ -55,13 +58,30 @@ bool comes_with_sigterm() {
          (latest == SIGTERM && os::now() - latest_at < kEchoWindow);
 }
 
-// The interrupt that a signal stands for, or 0 if it only repeats an earlier request.
-int as_new_interrupt(int signal) {
-  if (signal == relayed_sigterm()) {
-    was_sigterm_relayed = true;
-    if (latest != 0) return 0;
+std::optional<pid_t> sender_of(int code, pid_t process) {
+  return code == SI_USER ? std::optional(process) : std::nullopt;
+}
+
+// The interrupt that a signal stands for, or 0 if it only repeats an earlier request. `sender` is
+// empty for the terminal.
+int as_new_interrupt(int signal, std::optional<pid_t> sender) {
+  const bool is_lsfs = signal == SIGINT && sender && is_sigint_a_schedulers_stop();
+  const bool is_lsfs_first = is_lsfs && !std::exchange(has_had_lsfs_sigint, true);
+  const bool is_sallocs = signal == SIGHUP && sender && os::name_of(*sender) == "salloc";
+  was_sigterm_relayed |= signal == relayed_sigterm();
+  if (signal == relayed_sigterm() || is_lsfs_first || is_sallocs) {
+    if (is_lsfs_first) sigterm_is_expected_until = kNever;
+    if (latest != 0) {
+      if (is_lsfs_first || is_sallocs) latest_at = os::now();  // it may have an echo too
+      return 0;
+    }
+    sigterm_is_expected_until = std::max(sigterm_is_expected_until, os::now() + kSignalSpread);
     signal = SIGTERM;
+  } else if (signal == SIGTERM && os::now() < std::exchange(sigterm_is_expected_until, {})) {
+    latest_at = os::now();
+    return 0;
   }
+  if (is_lsfs) signal = SIGTERM;
   if (signal == latest && os::now() - latest_at < kEchoWindow) return 0;
   if (signal == SIGHUP && comes_with_sigterm()) return 0;
   ++interrupts_so_far;
@@ -92,6 +112,7 @@ bool has_had_parents_sigterm() { return was_sigterm_parents; }
 void put_back_the_sigterm() {
   SLUICE_CHECK(has_had_only_a_sigterm());
   interrupts_so_far = latest = 0;
+  sigterm_is_expected_until = {};
   kill(getpid(), SIGTERM);
 }
 
@@ -133,8 +154,14 @@ std::optional<EndedChild> collect_if_ended(pid_t child) {
 }
 
 void hold_user_signals() {
-  const sigset_t signals = set_of({SIGUSR1, SIGUSR2});
+  const sigset_t signals =
+      set_of({SIGUSR1, SIGUSR2, relayed_user_signal(SIGUSR1), relayed_user_signal(SIGUSR2)});
   sigprocmask(SIG_BLOCK, &signals, nullptr);
+}
+
+void leave_schedulers_signals_to_us() {
+  if (is_sigint_a_schedulers_stop()) std::signal(SIGINT, SIG_IGN);
+  if (is_sigusr2_a_schedulers_warning()) std::signal(SIGUSR2, SIG_IGN);
 }
 
 void hold_write_signals() {
@@ -153,8 +180,9 @@ int wait_for_interrupt(Duration timeout) {
   const sigset_t signals = interrupts();
   const auto seconds = std::chrono::floor<std::chrono::seconds>(timeout);
   const timespec limit{seconds.count(), std::chrono::nanoseconds(timeout - seconds).count()};
-  const int signal = sigtimedwait(&signals, nullptr, &limit);
-  return signal > 0 ? as_new_interrupt(signal) : 0;
+  siginfo_t info{};
+  const int signal = sigtimedwait(&signals, &info, &limit);
+  return signal > 0 ? as_new_interrupt(signal, sender_of(info.si_code, info.si_pid)) : 0;
 }
 
 SignalWatch::SignalWatch(os::EventLoop& loop, Handlers handlers)
@@ -176,7 +204,8 @@ void SignalWatch::take_signals() {
       if (handlers_.on_user_signal && is_new_user_signal(signal, twin))
         handlers_.on_user_signal(plain);
     } else if (signal != SIGCHLD) {
-      if (const int interrupt = as_new_interrupt(signal)) handlers_.on_interrupt(interrupt);
+      const auto sender = sender_of(info.ssi_code, static_cast<pid_t>(info.ssi_pid));
+      if (const int interrupt = as_new_interrupt(signal, sender)) handlers_.on_interrupt(interrupt);
     }
   }
 }

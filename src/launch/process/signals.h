@@ -33,6 +33,10 @@ std::optional<EndedChild> collect_if_ended(pid_t child);
 // They wait for a SignalWatch.
 void hold_user_signals();
 
+// For a child, before its exec. Where a scheduler announces the end by other signals than SIGTERM,
+// the child ignores those unless it sets a handler, and so lives to get our SIGTERM.
+void leave_schedulers_signals_to_us();
+
 // A write to a pipe without a reader, or beyond the limit on a file's size, then fails with an
 // error and does not end this process.
 void hold_write_signals();
@@ -58,6 +62,8 @@ bool has_had_parents_sigterm();
 //
 // An interrupt that closely follows one of its own kind is dropped, since it is the same request:
 // Slurm and timeout(1) both send SIGTERM twice. So is the SIGHUP that systemd sends with SIGTERM.
+//
+// A scheduler's word for the job's end counts as SIGTERM: LSF's SIGINT, and salloc's SIGHUP.
 class SignalWatch {
  public:
   struct Handlers {

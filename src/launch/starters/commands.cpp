@@ -10,6 +10,7 @@
 #include "launch/output/line_sink.h"
 #include "launch/process/file_limit.h"
 #include "launch/process/pipe.h"
+#include "launch/process/signals.h"
 #include "launch/run_options.h"
 #include "os/argument_list.h"
 #include "os/clock.h"
@@ -37,6 +38,7 @@ pid_t Commands::start(const std::vector<std::string>& words, const std::string& 
     dup2(messages_, STDOUT_FILENO);
     dup2(messages_, STDERR_FILENO);
     setrlimit(RLIMIT_NOFILE, &original_file_limit());  // Slurm gives it to the tasks
+    leave_schedulers_signals_to_us();
     sigset_t none;
     sigemptyset(&none);
     sigprocmask(SIG_SETMASK, &none, nullptr);

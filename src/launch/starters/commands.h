@@ -9,6 +9,11 @@
 
 namespace sluice::launch {
 
+// The start of a command that runs squeue. The user's filters could hide our job.
+inline constexpr const char* kWithoutSqueueFilters =
+    "unset SQUEUE_ACCOUNT SQUEUE_LICENSES SQUEUE_NAMES SQUEUE_PARTITION SQUEUE_QOS "
+    "SQUEUE_STATES SQUEUE_USERS; ";
+
 // What a shell's command prints, up to 64 KiB. Give it users' text only in variables.
 std::string output_of(const std::string& command);
 

@@ -51,12 +51,10 @@ void prepare_environment() {
   for (const char* name : {"SLURM_EXACT", "SLURM_EXCLUSIVE"}) unsetenv(name);
 }
 
-// A line for each job of our array, which begins with its id. The user's filters could hide ours.
+// A line for each job of our array, which begins with its id.
 std::string ask_squeue_for(std::string_view field) {
-  return fmt::format(
-      "unset SQUEUE_ACCOUNT SQUEUE_LICENSES SQUEUE_NAMES SQUEUE_PARTITION SQUEUE_QOS "
-      "SQUEUE_STATES SQUEUE_USERS; squeue -h -j \"$SLURM_JOB_ID\" -o '%A {}' 2> /dev/null",
-      field);
+  return fmt::format("{}squeue -h -j \"$SLURM_JOB_ID\" -o '%A {}' 2> /dev/null",
+                     kWithoutSqueueFilters, field);
 }
 
 // Under --no-kill, Slurm takes a lost node out of the job, and a step that needs it waits for ever.

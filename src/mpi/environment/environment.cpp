@@ -29,10 +29,13 @@ namespace {
 
 std::thread::id main_thread;
 
+Time initialized_at{};
+
 void initialize(int thread_level) {
   if (this_process.stage != Stage::kNotStarted) fail(MPI_ERR_OTHER, "MPI can start only once");
   const FloatEnvironment defaults;  // reading the settings and building paths may round
   this_process.runtime = new Runtime;
+  initialized_at = std::chrono::steady_clock::now();
   this_process.thread_level = std::clamp(thread_level, MPI_THREAD_SINGLE, MPI_THREAD_MULTIPLE);
   if (this_process.thread_level != MPI_THREAD_SINGLE) runtime().expect_other_threads();
   if (this_process.thread_level == MPI_THREAD_MULTIPLE) runtime().expect_calls_from_any_thread();
@@ -150,6 +153,12 @@ SLUICE_MPI(Get_processor_name)(char* name, int* length) {
 }
 
 // Not os::now(), which MPI_Init may shift.
+// Not MPICH's, but for libsluice-checkpoint. In nanoseconds of MPI_Wtime's clock; 0 before
+// MPI_Init.
+extern "C" [[gnu::visibility("default")]] std::int64_t MPII_Get_init_time() {
+  return initialized_at.time_since_epoch().count();
+}
+
 SLUICE_MPI_RETURNING(double, Wtime)() {
   return as_seconds(std::chrono::steady_clock::now().time_since_epoch());
 }
