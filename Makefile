@@ -4,7 +4,7 @@
 tests = test-release test-asan test-tsan
 compilations = compile-release compile-asan compile-tsan
 .PHONY: all packages demo check-demo deb clean test test-quick $(tests) $(compilations) lint tidy sim fuzz soak endurance storm audit \
-        test-1000-nodes test-verdict test-dead-paths test-restarts test-checkpoints test-cards test-figures test-100-ms test-rdma audit-guests bench \
+        test-1000-nodes test-verdict test-open-bugs test-dead-paths test-restarts test-checkpoints test-cards test-figures test-100-ms test-rdma audit-guests bench \
         compile-newest-gcc compile-arm compile-fuzz test-newest-gcc test-arm test-conda-packages fortran-sweep
 
 all: packages
@@ -115,6 +115,10 @@ test-verdict: all
 	cd tests/fault && $(unittest) -v test_verdict test_open_verdict.LongTrials test_open_recovery.LongTiming test_open_recovery.StandingClock
 	cd tests/launch && $(unittest) -v failures.long_starved.LongStarved -k waits_for_25_s -k does_not_count
 	cd tests/launch && $(unittest) -v under_mpiexec.long_slow_start under_mpiexec.long_crowded_silence failures.long_crowded_dials
+
+test-open-bugs: all
+	@tools/install-packages test open-bugs
+	cd tests/reproductions && $(unittest) -v test_open_bugs
 
 test-dead-paths: all
 	@tools/install-packages test
