@@ -13,7 +13,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [MPI_Aint_add keeps 32 bits in a binary that was built with MPICH's mpif.h](fortran-aint-add-truncates-in-mpich-binaries.md) | K5 | open |
 | [Machines of different `--join` jobs can form one, if the jobs have the same command and the same name](series-under-one-name-mixes.md) | K12 | open |
 | [A rerun whose input has changed unseen resumes the old run's checkpoint](rerun-with-other-input-resumes.md) |  | fixed |
-| [With `2>&1`, a restarted filter's results count twice, and the job exits with 0](filter-behind-2-to-1-counts-twice.md) |  | open |
+| [With `2>&1`, a restarted filter's results count twice, and the job exits with 0](filter-behind-2-to-1-counts-twice.md) |  | fixed |
 | [Under `mpiexec` or `--no-mpi`, a very short program of another MPI behind `env -i` can run as separate jobs and exit with 0](short-foreign-program-runs-alone.md) | K10, K11 | open |
 | [Under other launchers, or on the system's MPICH, a dead filter kills its program](dead-filter-kills-program-elsewhere.md) | K26 | open |
 | [A program can replace a descriptor of ours between our check and our use](descriptor-replaced-between-check-and-use.md) | K20 | open |
@@ -95,7 +95,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [Under `--join`, a SIGUSR1 just after a shutdown's checkpoint can be lost](signal-between-attempts-is-lost-under-join.md) |  | fixed |
 | [`sluice drain` refuses Slurm's name for a node](drain-knows-no-slurm-names.md) |  | open |
 | [Under `--join`, a mute keeper 0 and a frozen machine cost three restarts](mute-keeper-costs-an-extra-restart.md) |  | fixed |
-| [A spare that has the only whole copy of a checkpoint is not asked for it](returned-spare-is-not-asked.md) |  | open |
+| [A spare that has the only whole copy of a checkpoint is not asked for it](returned-spare-is-not-asked.md) |  | fixed |
 | [A Fortran request on the compiler's copy of points%x loses its data with no error, if its procedure could have waited for it](fortran-stack-copy-beside-a-wait.md) | K2 | fixed |
 | [`mpifort` let most components pass for a polymorphic argument, which then had other elements](fortran-component-for-a-polymorphic-argument.md) |  | fixed |
 | [SIGTERM to all machines of a `--join --restarts` was reported as the loss of one](stopped-join-names-a-lost-machine.md) |  | fixed |
@@ -465,5 +465,152 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A user's `srun sluice run` fails although a spare has saved the job](users-srun-fails-after-a-restart.md) |  | no bug |
 | [The job's protection is no better than its secret](what-the-secret-rests-on.md) | K80, K81, K84 | no bug |
 | [A test that sends 9.4 MiB to a busy rank fails with small rings](wide-machine-has-less-slack.md) | K128 | no bug |
+| [A shutdown uses up a restart if an added host replaces it](added-host-wipes-out-a-planned-departure.md) |  | open |
+| [A program for Open MPI fails after it has opened `libmpi.so` by that name](bare-libmpi-breaks-open-mpi-programs.md) |  | open |
+| [A process outside the job that has a rank's output open holds up its end](borrowed-output-pipe-holds-up-the-job.md) |  | open |
+| [Some calls that only Open MPI accepts end the job](calls-that-open-mpi-accepts-end-the-job.md) |  | open |
+| [After an overflow, cancelling many sends takes quadratic time](cancels-walk-the-backlog.md) |  | open |
+| [Receives from any source with ever new tags take quadratic time](changing-wildcards-walk-the-pool.md) |  | open |
+| [The stack of a rank in a container can name the host's functions](contained-rank-gets-another-files-stack.md) |  | open |
+| [With libfabric's `tcp`, one flipped bit can crash a rank](damaged-bit-crashes-a-libfabric-rank.md) |  | open |
+| [With several cards, one flipped bit can crash a rank](damaged-turn-mark-ends-the-job.md) |  | open |
+| [A card that damages packets ends the job, though there is another](damaging-card-ends-the-job.md) |  | open |
+| [A dead card is often blamed on machine 0](dead-card-blames-a-sound-machine.md) |  | open |
+| [A dead path to the front's host ends the job](dead-path-to-the-first-host-ends-the-job.md) |  | open |
+| [Each message wakes every thread that waits in MPI](each-message-wakes-every-thread.md) |  | open |
+| [The eviction of machine 0 uses up a restart](eviction-of-machine-0-uses-up-a-restart.md) |  | open |
+| [The death of the front's first card ends the job, if its cards share a subnet](fronts-dead-card-ends-the-job.md) |  | open |
+| [A full disk under `--output-filename` counts as a lost machine](full-output-folder-counts-as-a-lost-machine.md) |  | open |
+| [With `sbatch --gpus-per-task`, a node's ranks see only one GPU](gpus-per-task-leaves-a-node-one-gpu.md) |  | open |
+| [In a hidden partition, the run after a node's reboot never starts](hidden-partition-hangs-the-next-run.md) |  | open |
+| [Under `mpiexec`, a job that is stopped outside MPI can exit with 0](hosted-stop-outside-mpi-exits-0.md) |  | open |
+| [If a shared folder on FUSE hangs, no rank can end, so the job neither exits nor restarts](hung-shared-folder-makes-every-host-unfit.md) |  | open |
+| [An input that is edited on one of the job's machines before its first commit passes for its output](input-edited-before-the-first-commit.md) |  | open |
+| [With `sbatch --gpus`, a run on fewer nodes than the job's is refused](job-wide-gpus-refuse-a-smaller-step.md) |  | open |
+| [Machine 0 that is back at a new address spoils a finished job's report](machine-0-back-at-a-new-address-spoils-the-report.md) |  | open |
+| [Under `--join`, a machine that is back at a new address is not found once machine 0 dies](machine-back-at-a-new-address-is-not-found.md) |  | open |
+| [A list of hosts whose sizes change over 63 times is refused](mixed-hosts-over-63-changes-are-refused.md) |  | open |
+| [An agent can keep more than six reader threads](more-than-six-readers.md) |  | open |
+| [Asking for the name of a null handle ends the job](name-of-a-null-handle-ends-the-job.md) |  | open |
+| [After an overflow, each numbered result from any source costs a question to every sender](numbered-results-ask-every-sender.md) |  | open |
+| [Before Linux 5.7, an ordinary user's job uses only one card of a subnet](old-kernel-leaves-a-user-one-card.md) |  | open |
+| [Eleven names of Open MPI's headers are missing](open-mpi-names-are-missing.md) |  | open |
+| [Open MPI's own kinds of split fail](open-mpi-split-types-fail.md) |  | open |
+| [Output stays on a card that drops long packets, which ends the job](output-stays-on-a-card-without-long-packets.md) |  | open |
+| [After a restart, the report's page draws recoveries too early](page-misdates-recoveries-after-a-restart.md) |  | open |
+| [A path that dies just before a short fault ends the job](path-dies-just-before-a-short-fault.md) |  | open |
+| [Past a full pool, polling thousands of tags crawls](polling-thousands-of-tags-crawls.md) |  | open |
+| [A job cannot start on a network that is routed by source](rail-routed-by-source-is-not-reached.md) |  | open |
+| [A card that was removed and added again is never used](reloaded-card-never-returns.md) |  | open |
+| [A host that an added one has replaced never returns as a spare](replaced-host-never-returns.md) |  | open |
+| [With several cards, a replayed opening holds a socket for ever](replayed-opening-holds-a-socket-for-ever.md) |  | open |
+| [A card that has just recovered is not tried when the other fails](rested-card-is-not-tried-again.md) |  | open |
+| [A second SIGTERM to one machine of a `--join` ends the whole job](second-sigterm-to-one-machine-ends-the-job.md) |  | open |
+| [With several cards, a rank takes more descriptors than the manual says](several-cards-take-the-programs-descriptors.md) |  | open |
+| [Under `--join`, no spare replaces a machine that never comes](spare-does-not-replace-an-absent-machine.md) |  | open |
+| [A rank that overflows its stack prints none](stack-overflow-prints-no-stack.md) |  | open |
+| [With `rp_filter=1`, only one card of a subnet is used](strict-reverse-paths-leave-one-card.md) |  | open |
+| [After `scontrol suspend`, a spare replaces a sound node](suspension-replaces-a-sound-node.md) |  | open |
+| [Two short faults in its first minute can end a job over ssh](two-short-faults-end-a-young-job.md) |  | open |
+| [A spare with another build ends the job once it is seated](upgraded-spare-ends-the-job.md) |  | open |
+| [A wait for `MPI_Buffer_iflush` hides a deadlock](wait-for-a-buffer-flush-hides-a-deadlock.md) |  | open |
+| [A window's writer behind a long holder waits as long again for readers](writer-behind-a-long-holder-waits-hundreds-of-epochs.md) |  | open |
+| [An attempt on an added host ran beside the old ranks](added-host-runs-beside-the-old-ranks.md) |  | fixed |
+| [The checkpoint library's handlers swallowed the program's signals](checkpoints-swallow-the-programs-signals.md) |  | fixed |
+| [Two runs whose clocks were behind could get the same epoch](clock-skew-repeats-an-epoch.md) |  | fixed |
+| [Under a limit on memory, a commit whose copies only just fitted got a rank killed](commit-that-just-fits-is-killed.md) |  | fixed |
+| [Ranks in IPC namespaces of their own could not reach the desk](contained-ranks-have-no-desk.md) |  | fixed |
+| [Copies of long messages took a quarter of the send limit on top of that limit](copies-exceed-the-send-limit.md) |  | fixed |
+| [A rank that crashed inside `malloc` never died, and the job hung](crash-in-malloc-hangs-the-job.md) |  | fixed |
+| [If node names had dots, each node seemed to be in a rack of its own](dotted-node-names-hide-the-racks.md) |  | fixed |
+| [A drain ended a job that was known not to be restartable](drain-ends-a-job-that-cannot-restart.md) |  | fixed |
+| [SIGTERM to a host whose ranks had finished killed the others](drain-of-a-finished-host-kills-the-job.md) |  | fixed |
+| [The drain of the front's own host passed for done](drain-of-the-fronts-host-passes-for-done.md) |  | fixed |
+| [After a drain, the leaving machine's files had one copy until the restore](drained-machines-files-have-one-copy.md) |  | fixed |
+| [A finished job's copy on a drained host blocked the next job](drained-node-keeps-a-finished-checkpoint.md) |  | fixed |
+| [Under another launcher, a job that was stopped while it was loading passed for finished](early-signal-passes-for-finished.md) |  | fixed |
+| [Under `--join`, a failed report left only machine 0's copies](failed-report-under-join-deletes-most-copies.md) |  | fixed |
+| [A file that the program renamed into its folder counted as having filled the disk](file-moved-into-a-checkpoint-counts-as-a-full-disk.md) |  | fixed |
+| [Under `ulimit -f`, a commit killed the rank with SIGXFSZ](file-size-limit-kills-a-commit.md) |  | fixed |
+| [A program that saved once more after SIGUSR1 had all its checkpoints deleted](final-commit-after-sigusr1-deletes-all.md) |  | fixed |
+| [A job that finished deleted the checkpoints of another that was still running](finished-job-deletes-a-running-jobs-checkpoint.md) |  | fixed |
+| [A checkpoint that `FRESH=1` had discarded came back once the fresh run had finished](finished-job-forgets-what-it-discarded.md) |  | fixed |
+| [The shared folder that one user's job made locked out all others](first-users-shared-folder-locks-out-a-second.md) |  | fixed |
+| [A request on a copy was lost if its function returned an array](fortran-array-function-loses-the-request.md) |  | fixed |
+| [A request on a packed section went unwatched once 256 later copies existed](fortran-packed-copy-is-forgotten.md) |  | fixed |
+| [A component reached a polymorphic argument unrefused](fortran-polymorphic-check-has-gaps.md) |  | fixed |
+| [mpifort trusted any procedure called omp_*, free, log or the like](fortran-procedure-is-trusted-by-its-name.md) |  | fixed |
+| [In a program called `main`, mpifort missed wrong arguments](fortran-program-main-escapes-the-checks.md) |  | fixed |
+| [A copy reached MPI_Irecv unseen, by BIND(C), a pointer to MPI, an integer or between comparisons](fortran-rare-ways-lose-the-request.md) |  | fixed |
+| [A procedure sent other data if it was given an expression and made a further call of MPI](fortran-send-of-a-heap-copy-is-lost.md) |  | fixed |
+| [A request on a copy was lost if its procedure lay in a submodule](fortran-submodule-loses-the-request.md) |  | fixed |
+| [With the room that the manual asks for, a drain's commit failed, and a returning host ended the job](four-times-the-room-is-too-little.md) |  | fixed |
+| [`FRESH=1` in a batch script discarded the job's own checkpoints at each requeue](fresh-start-is-repeated-at-a-requeue.md) |  | fixed |
+| [While a target's pool was full, some origins' one-sided operations were never served](full-pool-starves-one-sided-origins.md) |  | fixed |
+| [The tasks of a Grid Engine or Torque array resumed each other's checkpoints](grid-engine-array-tasks-share-a-checkpoint.md) |  | fixed |
+| [With `hidepid`, a batch job took itself for the step that had submitted it](hidepid-keeps-the-submitters-step.md) |  | fixed |
+| [With `hidepid`, tasks whose environment was cleared ran as separate jobs, and exited with 0](hidepid-runs-a-cleared-program-alone.md) |  | fixed |
+| [Under another launcher, a job that had stopped early passed for finished](hosted-early-stop-passes-for-finished.md) |  | fixed |
+| [Under another launcher, jobs with other programs or another input file shared a checkpoint](hosted-job-is-known-by-rank-0-alone.md) |  | fixed |
+| [Under another launcher, a job that failed after `exit(0)` passed for finished](hosted-job-that-fails-late-passes-for-finished.md) |  | fixed |
+| [Under another launcher, old ranks could write beside a rerun](hosted-ranks-write-beside-a-rerun.md) |  | fixed |
+| [If the shared folder hung, a job that had finished never exited](hung-shared-folder-holds-the-launcher-for-ever.md) |  | fixed |
+| [A rerun that committed nothing made the next one delete a newer checkpoint](idle-rerun-outranks-a-newer-checkpoint.md) |  | fixed |
+| [Jobs that a task started with another launcher counted as restarts of each other](inner-jobs-share-the-outer-desk.md) |  | fixed |
+| [A job whose output or report failed lost all its checkpoints](job-that-exits-1-loses-its-checkpoint.md) |  | fixed |
+| [Jobs from different folders were one job if their ranks moved to one scratch folder](jobs-that-move-to-scratch-share-a-checkpoint.md) |  | fixed |
+| [A last commit left both copies on leaving hosts, and the shared folder was too slow](last-commit-leaves-both-copies-on-leaving-hosts.md) |  | fixed |
+| [Under `--join`, two controllers each drained one holder of a piece](late-order-to-leave-takes-the-only-copy.md) |  | fixed |
+| [A checkpoint counted as lost if a file server had a lease on its files](leased-checkpoint-counts-as-lost.md) |  | fixed |
+| [A link within a checkpoint dangled on a spare](link-in-a-checkpoint-dangles-on-a-spare.md) |  | fixed |
+| [A commit accepted a link into the machine's own memory](link-to-local-scratch-dangles-on-a-spare.md) |  | fixed |
+| [With `SLUICE_CHECKPOINT_LOCAL` on a disk, a power loss of all machines could take a confirmed commit](local-disk-is-never-synced.md) |  | fixed |
+| [Some senders kept another out of a busy collector's inbox](local-senders-keep-a-waiting-one-out-of-the-inbox.md) |  | fixed |
+| [A rerun whose copies systemd had removed started from nothing without a word](logout-wipes-the-kept-checkpoint.md) |  | fixed |
+| [At a slow collector, senders of long results starved behind short ones](long-results-starve-behind-short-ones.md) |  | fixed |
+| [`sluice status --stacks` cut a rank's system calls short](look-at-the-stacks-cuts-system-calls-short.md) |  | fixed |
+| [A slow look at the stacks made a sound job exit with 1](look-at-the-stacks-fails-a-sound-job.md) |  | fixed |
+| [One loss during a rerun's restore ended the job, although both copies were whole](loss-in-a-reruns-restore-forgets-its-shelves.md) |  | fixed |
+| [A lost machine's lock on the shared folder refused the restart of a job of one machine](lost-hosts-lock-refuses-the-restart.md) |  | fixed |
+| [After the last spare's loss, a notice's commit was not shared](lost-spare-still-counts-at-a-notice.md) |  | fixed |
+| [After 1,024 probes, receives that were sized by their probes were truncated](many-probes-forget-their-messages.md) |  | fixed |
+| [A rank that sent itself messages starved all other senders](messages-to-self-starve-all-other-senders.md) |  | fixed |
+| [A shared folder that was moved to another user id was passed over in silence](moved-checkpoint-is-missed-under-another-uid.md) |  | fixed |
+| [A commit succeeded while results were on their way in a nonblocking collective](nonblocking-collective-in-flight-is-lost-at-a-restart.md) |  | fixed |
+| [If seven of eight hosts had their SIGTERM first, the last commit sent all copies to the eighth, and failed](notices-in-turn-pile-all-copies-on-one-host.md) |  | fixed |
+| [What a failed attempt had half written filled the disk for good](old-draft-fills-the-disk-for-good.md) |  | fixed |
+| [After a switch's outage, spares replaced both holders of a piece](one-outage-seats-spares-for-both-holders.md) |  | fixed |
+| [An ordinary user's job was lost to faults that root's job outlived](ordinary-user-cannot-knock.md) |  | fixed |
+| [An ordinary user's job ran on after `srun` had been killed](ordinary-users-job-outlives-srun.md) |  | fixed |
+| [After 1,024 probes, a receive got another message than its probe had reported](over-1024-probes-are-forgotten.md) |  | fixed |
+| [With `--library system`, Python could not import the checkpoint module](python-checkpoints-missing-beside-mpich.md) |  | fixed |
+| [If a machine's ranks had different local folders, no commit could be restored](ranks-own-local-folder-is-never-restored.md) |  | fixed |
+| [A sender's library read a buffer after its message had been received](received-buffer-is-still-read.md) |  | fixed |
+| [After a node's reboot, a finished job left its checkpoints in memory](released-srun-leaves-checkpoints-in-memory.md) |  | fixed |
+| [A rerun from a backup of the shared folder deleted the backup](rerun-from-a-backup-deletes-the-backup.md) |  | fixed |
+| [A rerun left idle the hosts that had its checkpoint](rerun-leaves-the-checkpoint-on-its-spares.md) |  | fixed |
+| [A rerun waited 35 s for old ranks, even if their lease was longer](rerun-outwaits-only-the-default-lease.md) |  | fixed |
+| [A restart ran in another job's folder](restart-enters-another-jobs-folder.md) |  | fixed |
+| [With the local folder on a file server whose locks are local, a restore deleted every copy](restore-deletes-the-other-hosts-shelves.md) |  | fixed |
+| [A commit succeeded while results were on their way, and a restart lost them](results-in-flight-are-lost-at-a-restart.md) |  | fixed |
+| [A save that a full disk had cut short was committed, if the disk had room again](save-cut-short-replaces-a-good-checkpoint.md) |  | fixed |
+| [Two drains in a row destroyed the only checkpoint](second-drain-takes-the-only-copy.md) |  | fixed |
+| [Under `--join`, a crash on a machine that was cut off listed all others as lost](second-fault-lists-sound-machines-as-lost.md) |  | fixed |
+| [A second run between two attempts set the first run back](second-run-in-a-restart-sets-the-first-back.md) |  | fixed |
+| [A shared folder that hung held up a restore and commits without end](shared-folder-that-hangs-holds-up-the-job.md) |  | fixed |
+| [A file that a reader left in a restored folder made the checkpoint count as damaged](shared-pointer-read-spoils-a-restored-folder.md) |  | fixed |
+| [The example in Python hung if one host's memory was full](shot-farm-hangs-on-a-full-host.md) |  | fixed |
+| [Hosts that shut down in turn gave exit code 0 for a half-done job](shutdowns-in-turn-exit-0.md) |  | fixed |
+| [A program that stopped on SIGXCPU or SIGUSR2, sent straight to its ranks, lost all copies](signal-to-the-ranks-passes-for-finished.md) |  | fixed |
+| [Under `--join`, SIGTERM just after the end failed a job without MPI](sigterm-after-the-end-fails-a-join-without-mpi.md) |  | fixed |
+| [After a spare was seated, both copies of some ranks lay in one rack, and nothing said so](spare-puts-both-copies-into-one-rack.md) |  | fixed |
+| [A spare without the mount split the shared folder in two, and every commit succeeded](spare-without-the-mount-splits-the-shared-folder.md) |  | fixed |
+| [A shared folder could not be on a server that shows another owner](squashed-user-has-no-shared-folder.md) |  | fixed |
+| [A signal after `MPI_Finalize` stopped the program, and its checkpoint was removed](stop-after-finalize-deletes-the-checkpoint.md) |  | fixed |
+| [`sluice stop` and `sluice drain` exited with 0 and did nothing to a job of an older release](stop-and-drain-do-nothing-to-an-older-job.md) |  | fixed |
+| [Under `--join`, a stop could be confirmed and then forgotten](stop-is-confirmed-before-it-reaches-the-ranks.md) |  | fixed |
+| [A byte that is not UTF-8 in `sluice drain` killed a machine of a `--join`](stray-byte-in-a-drain-kills-the-machine.md) |  | fixed |
+| [A program for Open MPI read other numbers from its file, if a datatype had unaligned displacements](unaligned-datatype-has-mpichs-extent-for-open-mpi.md) |  | fixed |
+| [A sound job under `mpiexec` failed the `sluice run` around it](witness-fails-the-outer-job.md) |  | fixed |
 
 The causes of K121 and K129 are inferred, and K120 and K123 have not been reproduced. From K103 on, the numbers are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.
