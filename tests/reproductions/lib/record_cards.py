@@ -285,7 +285,7 @@ class Network(Cluster):
                 f'chain {tap} {{ type filter hook ingress devices = {ports.replace(chr(34), "")} priority 0; meta l4proto {{ tcp, udp }} {which} {"dup" if copies else "fwd"} to "{tap}"; }};'
             )
             processes.append(process)
-        self.nft("table netdev t%d { %s }" % (number, " ".join(chains)))
+        self.nft(f"table netdev t{number} {{ {' '.join(chains)} }}")
         self.wires += processes
         return lambda: self.nft(f"flush table netdev t{number}")
 

@@ -287,7 +287,7 @@ class Job(Cluster):
 
     def said(self, machines=None):
         texts = [
-            open(l.output).read().strip()
+            open(launcher.output).read().strip()
             for launcher in self.launchers
             if machines is None or launcher.machine in machines
         ]

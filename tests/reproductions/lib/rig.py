@@ -318,7 +318,7 @@ class Job:
 
     def said(s):
         return [
-            l.split(" [2")[0][:230]
+            each.split(" [2")[0][:230]
             for f in sorted(glob.glob("log.*"))
             for each in open(f, errors="replace").read().splitlines()
         ]

@@ -1,7 +1,8 @@
-// Rank 0 flushes a buffered send that nobody receives, and rank 1 waits for another tag. With an argument it flushes by a request.
+// Rank 0 flushes a buffered send that nobody receives, and rank 1 waits for another tag. With an
+// argument it flushes by a request.
 #include <mpi.h>
 static char data[1000000], room[2000000];
-int main(int argc, char **argv) {
+int main(int argc, char** argv) {
   int me;
   MPI_Request request;
   MPI_Init(0, 0), MPI_Comm_rank(MPI_COMM_WORLD, &me);

@@ -1,5 +1,6 @@
-// wr HOLD_SECONDS: rank 1 holds the exclusive lock of rank 0 for so long. Rank 2 asks for it just after, and before any reader.
-// The other ranks then read there in epochs of MPI_Win_lock_all that last 10 ms. Rank 2 counts the epochs that passed it.
+// wr HOLD_SECONDS: rank 1 holds the exclusive lock of rank 0 for so long. Rank 2 asks for it just
+// after, and before any reader. The other ranks then read there in epochs of MPI_Win_lock_all that
+// last 10 ms. Rank 2 counts the epochs that passed it.
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -25,8 +26,10 @@ int main(int count, char** words) {
     MPI_Put(&one, 1, MPI_LONG, 0, 1, 1, MPI_LONG, win);
     MPI_Win_unlock(0, win);
     seen /= size - 3;
-    printf("%s: the writer got the lock %.2f s after the holder left, and after %ld epochs of each reader\n",
-           seen > 36 ? "WRONG" : "RIGHT", late, seen);
+    printf(
+        "%s: the writer got the lock %.2f s after the holder left, and after %ld epochs of each "
+        "reader\n",
+        seen > 36 ? "WRONG" : "RIGHT", late, seen);
   } else if (rank > 2) {
     for (usleep(20000); !seen;) {
       MPI_Win_lock_all(0, win);
