@@ -612,5 +612,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A byte that is not UTF-8 in `sluice drain` killed a machine of a `--join`](stray-byte-in-a-drain-kills-the-machine.md) |  | fixed |
 | [A program for Open MPI read other numbers from its file, if a datatype had unaligned displacements](unaligned-datatype-has-mpichs-extent-for-open-mpi.md) |  | fixed |
 | [A sound job under `mpiexec` failed the `sluice run` around it](witness-fails-the-outer-job.md) |  | fixed |
+| [A job that is stopped between two attempts leaves its last commit only on its machines](stop-between-attempts-is-not-shared.md) |  | open |
+| [If a job was stopped during a drain, its last commit never reached the shared folder](stop-during-a-drain-is-not-shared.md) |  | fixed |
 
 The causes of K121 and K129 are inferred, and K120 and K123 have not been reproduced. From K103 on, the numbers are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.

@@ -9,9 +9,13 @@ import subprocess
 import sys
 import unittest
 
+import network
+import processes
+import ssh_hosts
 from checkpoints.rig import SAVER, SaverTest
 from harness import wait_until
 from job_test import BUILD, SANITIZED, SLUICE, SOURCE
+from open_bug import open_bug
 
 COMMITTER = BUILD / "tests/committer"
 UNRECEIVED = "1 of the program's messages have been sent and not received"
@@ -248,6 +252,55 @@ class SharedFolder(Scene, SaverTest):
         self.assertEqual(run.code, 143, run.err)
         failures = ["will not outlast" in text for _, _, text in self.events("failed")]
         self.assertEqual(failures, [True] * 4, run.err)
+
+
+class Stops(SaverTest):
+    def leave_after_a_shared_commit(self, *command):
+        """The next commit is not the shared folder's turn."""
+        run = self.start(
+            *("-n", 4, "--local-nodes", 4, "--restarts", 1, "--spares", 1, "--grace", 600),
+            *command,
+            env=self.variables(shared="far", UNTIL="never", EVERY=0, interval=600),
+        )
+        self.wait_for("running")
+        run.process.send_signal(signal.SIGUSR1)
+        wait_until(lambda: len(self.stored("*/*.manifest", "far")) == 4, "the first copy")
+        self.give_notice(0)
+        self.wait_for("committed", 8)
+        return run
+
+    def assert_last_commit_is_shared(self, run):
+        run.process.terminate()
+        self.assertEqual(run.code, 143, run.err)
+        self.assertEqual(len(self.stored("2-*/*.manifest", "far")), 4, "the last commit is local")
+
+    @open_bug("stop-between-attempts-is-not-shared", "the last commit is local")
+    def test_a_stop_before_the_next_restore_is_shared(self):
+        loads_for_ever = '[ $SLUICE_ATTEMPT = 0 ] && exec "$0"; touch loading; exec sleep 600'
+        run = self.leave_after_a_shared_commit("sh", "-c", loads_for_ever, SAVER)
+        wait_until((self.directory / "loading").exists, "the next attempt")
+        self.assert_last_commit_is_shared(run)
+
+
+class StopsOverSsh(SaverTest, ssh_hosts.SshTest):
+    HOSTS = 3
+
+    def test_a_stop_during_a_drain_is_shared(self):
+        variables = self.variables(shared="far", UNTIL="never", EVERY=0, interval=600)
+        options = ("-n", 4, "--restarts", 1, "--spares", 1, "--grace", 600, "--silence-limit", 120)
+        run = self.spread(*options, SAVER, env=variables)
+        self.wait_for("running")
+        run.process.send_signal(signal.SIGUSR1)
+        wait_until(lambda: len(self.stored("*/*.manifest", "far")) == 4, "the first copy")
+        held = self.ranks()[3]
+        os.kill(held, signal.SIGSTOP)  # so that the drain's commit comes after both
+        drain = self.start_command(SLUICE, "drain", network.address(0))
+        wait_until(lambda: processes.status(held)["ShdPnd"].endswith("4000"), "the drain")
+        self.assertEqual(self.start_command(SLUICE, "stop").code, 0)
+        os.kill(held, signal.SIGCONT)
+        self.assertEqual(run.code, 143, run.err)
+        drain.process.wait()
+        self.assertEqual(len(self.stored("2-*/*.manifest", "far")), 4, run.err)
 
 
 class Python(Scene, SaverTest):
