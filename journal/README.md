@@ -52,6 +52,8 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [status](status.md) | seeing into a job with silent machines, and proving a deadlock |
 | [who-holds-the-job-up](who-holds-the-job-up.md) | measuring waits at no cost, and telling a slow rank from noise and from a collector |
 | [which-path-is-bad](which-path-is-bad.md) | why TCP's round trip and rate do not find a slow cable, and what does |
+| [fixed-tables](fixed-tables.md) | every fixed table that drops an entry, and whether that is safe |
+| [room-for-running-ahead](room-for-running-ahead.md) | why the copies of long messages stay, inside the send limit |
 | [stacks](stacks.md) | the ranks' stacks, on request and in a crash; the status at a front |
 | [silence-limit](silence-limit.md) | debuggers and Ctrl-Z, and giving the cause exactly once |
 | [watchdog](watchdog.md) | a heartbeat that never waits for the program, and descriptors that the program may close |
@@ -119,6 +121,11 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [launcher-one-front](launcher-one-front.md) | one front, three starters and a keeper on each machine, in place of two supervisors |
 | [stopped-srun](stopped-srun.md) | why `srun` is kept stopped while a job runs |
 | [who-asked-for-the-end](who-asked-for-the-end.md) | telling the user's SIGTERM from a shutdown and from the time limit |
+| [what-a-commit-promises](what-a-commit-promises.md) | messages on their way, a drain's copies, racks, a folder that hangs, and what a commit costs |
+| [zero-means-finished](zero-means-finished.md) | why no stop gives exit code 0, and when a signal counts |
+| [controller-knows-the-copies](controller-knows-the-copies.md) | drains that wait, seats for holders, and the simulator's disks |
+| [no-privilege](no-privilege.md) | the knock without a filter, a hidden `slurmstepd`, and tests as an ordinary user |
+| [written-term](written-term.md) | the lease's term in the pulse, and a lease under other launchers |
 | [checkpoints](checkpoints.md) | copies on distant machines: the rules, why not SCR or parity, and what a commit and a loss cost |
 | [launcher-restarts](launcher-restarts.md) | restarts with spares, and the lease that keeps two attempts apart |
 | [one-controller](one-controller.md) | the one controller and its hand-over, the simulator of launches, blame from all the evidence, the shorter lease, drains, and proof of death |
