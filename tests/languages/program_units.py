@@ -21,6 +21,8 @@ TRAPS = {
     "component": Trap("real(8), target :: d(:)", "points%y"),
     "explicit shape": Trap("real(8), target :: d(8)", "points%y"),
     "row": Trap("real(8), contiguous :: d(:)", "field(2, :)"),
+    "row for an explicit shape": Trap("real(8) d(8)", "field(2, :)"),
+    "allocated row": Trap("real(8) d(8)", "grid(2, :)"),
     "polymorphic": Trap("class(*) d(:)", "points%y", SELECTED),
     "polymorphic part": Trap("class(*) d(:)", "z%im", SELECTED),
     "component for a pointer": Trap(POINTER_DUMMY, "points%y"),
@@ -127,6 +129,9 @@ UNITS = {
         "call outer",
         internal="subroutine outer\ncall post(@)\nend subroutine",
         program="program main",
+    ),
+    "called with an associate name": Unit(
+        POST, "associate (name => @)\ncall post(name)\nend associate"
     ),
     "called in a block": Unit(POST, "block\nreal unused\ncall post(@)\nend block"),
     "called with a label and a keyword": Unit(POST, "10 if (ierr == 0) call post(d=@)"),

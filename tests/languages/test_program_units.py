@@ -107,6 +107,18 @@ class ProgramUnits(SourcesTest):
             for name, trap in (("bind(c)", "row"), ("host", "component for a pointer"))
         )
 
+    def test_an_associate_name_with_gaps_is_refused_for_a_procedure(self):
+        unit = UNITS["called with an associate name"]
+        traps = "row", "row for an explicit shape", "allocated row", "real part"
+        self.check((trap, unit, TRAPS[trap]) for trap in traps)
+        for trap, buffer in (
+            ("row", "plain"),
+            ("allocated row", "plain"),
+            ("component", "grid(2, :)"),
+        ):
+            verdict, output = unit_sweep.outcome(unit, TRAPS[trap], buffer)
+            self.assertEqual(verdict, "right", output)
+
     def test_no_name_is_trusted(self):
         kinds = itertools.cycle(("sibling", "binding", "dummy procedure"))
         self.check(

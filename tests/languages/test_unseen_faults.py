@@ -35,6 +35,29 @@ class OpenBugs(FortranTest):
             end""",
         )
 
+    @open_bug("fortran-associate-name-for-a-procedure-loses-its-stride", "got 1 -1")
+    def test_a_name_for_a_procedure_whose_strides_show_only_when_it_runs(self):
+        self.check(
+            OURS,
+            f"""use mpi
+            integer :: got(2), field(4) = [1, -1, 2, -1]
+            call MPI_Init(i)
+            call hand_on(field(::2))
+            {SHOW}, got
+            contains
+            subroutine hand_on(values)
+            integer values(:)
+            associate (name => values)
+            call add(name)
+            end associate
+            end
+            subroutine add(values)
+            integer values(2)
+            call MPI_Allreduce(values, got, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, i)
+            end
+            end""",
+        )
+
     @open_bug("fortran-mpichs-binary-escapes-the-checks", "got 1 -1")
     def test_a_transposed_component_in_a_program_of_mpichs(self):
         self.check(

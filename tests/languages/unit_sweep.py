@@ -32,6 +32,7 @@ type(wave), target :: w
 complex(8), target :: z(8)
 real(8), target :: plain(8), field(3, 8)
 real(8), pointer :: aimed_data(:)
+real(8), allocatable, target :: grid(:, :)
 real(8), parameter :: sent(8) = [1, 2, 3, 4, 5, 6, 7, 8]
 end module
 """
@@ -40,6 +41,7 @@ use base
 use halo
 {{declare}}
 call MPI_Init(ierr)
+allocate (grid(3, 8))
 AIM
 {{call}}
 call MPI_Send(sent, {COUNT}, ierr)

@@ -49,13 +49,14 @@ wishes() { grep -qx -e "$1" "$work/wishes"; }
 examine() {
   : >"$work/listing" >"$work/wishes" || exit
   { parse "$@" "-fdump-tree-original-uid-asmname-lineno=$work/listing" -fdump-fortran-original; echo $? >"$work/status"; } |
-    LC_ALL=C grep -aE -e "procedure name = |Formal namespace|code:|ENTRY |CALL |\[\(|symtree: |attributes: " \
+    LC_ALL=C grep -aE -e "procedure name = |Formal namespace|code:|ENTRY |ASSOCIATE |CALL |\[\(|symtree: |attributes: " \
       -e "^ *PROCEDURE.* => |^ *\([a-z]" >"$work/tree"
   [ $? -lt 2 ] && read -r parsed <"$work/status" || exit
   work=$work LC_ALL=C awk -v version="${version%%.*}" -v stays_in_line="$stays_in_line" -v has_failed="$parsed" \
     -f "$here/parse_tree.awk" -f "$here/inspect.awk" -f "$here/procedures.awk" -f "$here/values.awk" \
     -f "$here/pointers.awk" -f "$here/ranks.awk" -f "$here/options.awk" -f "$here/chains.awk" \
-    -f "$here/addresses.awk" -f "$here/pairs.awk" "$here/calls.txt" - <"$work/listing" >"$work/complaints" || exit
+    -f "$here/addresses.awk" -f "$here/associates.awk" -f "$here/pairs.awk" \
+    "$here/calls.txt" - <"$work/listing" >"$work/complaints" || exit
 }
 
 refuse_if_need_be() { ! grep -a '' "$work/complaints" >&2 || exit 1; }

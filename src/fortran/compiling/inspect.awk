@@ -160,6 +160,7 @@ $2 == "=" && match($1, /^(__tmp_[A-Z]+)?[a-z0-9_$.]*D\.[0-9]+/) {
   name = substr($1, 1, RLENGTH)
   field = without_numbers(substr($1, RLENGTH + 1))
   if (name in is_unset && (field == ".dtype" || $3 == "0B;")) delete may_have_gaps[name]
+  if (name in is_unset && name in may_have_gaps) is_associate_name[without_numbers(name)] = 1
   delete is_unset[name]
   if (field == ".dim[0].stride" && $3 == "1;" && name in has_one_dimension) delete may_have_gaps[name]
   if (field == "" && name in may_have_gaps) {

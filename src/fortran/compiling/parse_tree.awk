@@ -57,6 +57,8 @@ function note_call(arguments, unit, call) {
 
 function note_calls(line, unit,    call, is_function) {
   gsub(/'[^']*'/, "", line)
+  # The listing does not show that such a name stands for the whole numbers.
+  if (line ~ /ASSOCIATE .*% [a-z0-9_$]+\([^()]*(FULL|:)[^()]*\) INQUIRY_(RE|IM)/) associates_a_part[unit] = 1
   # A component that points to a subroutine is called as in CALL t:g % pp((...)).
   if (line ~ /CALL [^ ]*:/ && match(line, /% [a-z][a-z0-9_$]*\(\(/)) {
     note_call(substr(line, RSTART + RLENGTH - 2), unit, substr(line, RSTART + 2, RLENGTH - 4))
@@ -141,6 +143,7 @@ function read_parse_tree(    line, words, count, units, indents, is_interface, d
       if (line !~ /DEFERRED/ && module == outermost) is_bound_here[words[count - 2], words[count]] = 1
     } else if (line ~ /^ *attributes: /) {
       if (line ~ /CONTIGUOUS|ALLOCATABLE/) is_contiguous_dummy[unit, symbol] = 1
+      if (line ~ /CONTIGUOUS/) is_declared_contiguous[unit, symbol] = 1
       if (line ~ /\(PROGRAM/ && symbol == "main") is_program_called_main = 1
       if (match(line, /USE-ASSOC\([^).]*/)) module = substr(line, RSTART + 10, RLENGTH - 10)
       if (line ~ / MODULE-PROC/ && !lies_in[symbol, module]++) modules_of[symbol] = modules_of[symbol] " " module
