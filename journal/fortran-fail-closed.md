@@ -30,3 +30,6 @@ And the check of polymorphic arguments had always run one line late, on the prev
 
 **The sweep.** `tests/languages/unit_sweep.py` crosses kinds of unit with traps, and has routes from an argument to its request. Each refused program must be right with a plain array. It found the undeclared pointer,
 `TRANSFER` to an array, strings as results, and pointers that are handed on or belong to a host.
+
+**The outside programs.** [All 14](fortran-kept-arguments.md#the-14-outside-programs) still compile and link, at the same commits, and all with gfortran 12. They were not run.
+The notes grew by 0.1 MB each, to 0.6 MB in CaNS and 1.7 MB in SPECFEM3D.
