@@ -18,7 +18,8 @@ These options were weighed by reasoning, and only the chosen ones were built.
 | A second drain | Grant it if the lists allow | Not enough. A commit for the first drain may be under way, with other holders |
 | | Tell the ranks at once, and take the drain back if the commit has missed it | No. Leaving is final everywhere else, and the operator would have had a yes |
 | | One drain for each restore | No. Eight notices would cost eight restarts |
-| | It waits for the ranks' end, and is judged then | Chosen. The restart waits half a second after each, so four drains together cost one restart in the simulator |
+| | It waits for the ranks' end, and is judged then | Built first, and wrong by itself: [the commit did not hear of it](bugs/waiting-drains-are-hidden-from-the-commit.md) |
+| | The same, but its desk has the notice at once | Chosen. The restart waits half a second after each, so five drains together cost one restart in the simulator |
 | A holder without a seat | Its keeper serves the files | No. That is a second way to restore |
 | | It takes the seat of a machine that holds nothing needed | Chosen |
 | How a spare finds the job's folder | Compute the job's identity | No. That depends on the ranks' own command lines |
@@ -44,4 +45,5 @@ It has no shared folder, no second job and no full disk, and the order of the st
 ## What is left
 
 - A host that was rightly drained does not come back if the other holder is lost before the ranks' last commit.
+- The wait for a lost holder is made even if the shared folder has that very commit, which the controller does not know.
 - At a rerun the job waits only 5 s for a spare's first call, unless the others' lists show that something is missing.

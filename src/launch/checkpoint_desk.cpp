@@ -15,6 +15,7 @@ namespace {
 using checkpoint::Desk;
 
 Desk* desk = nullptr;
+bool has_only_notice = false;
 int descriptor = -1;
 
 }  // namespace
@@ -42,12 +43,25 @@ std::string seat_at_checkpoint_desk(const RunOptions& options, Time time_limit_a
   return fmt::format("{}={}", kDeskVariable, descriptor);
 }
 
+void post_notice() {
+  if (!desk || desk->is_leaving) return;
+  has_only_notice = true;
+  desk->is_drained = true;
+  desk->is_leaving = true;
+}
+
+void withdraw_notice() {
+  if (std::exchange(has_only_notice, false)) desk->is_drained = desk->is_leaving = false;
+}
+
 void post_leaving() {
+  if (std::exchange(has_only_notice, false)) desk->is_drained = false;
   if (desk) desk->is_leaving = true;
 }
 
 void post_drained() {
-  if (desk && !desk->is_drained.exchange(true)) desk->mark_shelf_as_left();
+  const bool had_only_notice = std::exchange(has_only_notice, false);
+  if (desk && (!desk->is_drained.exchange(true) || had_only_notice)) desk->mark_shelf_as_left();
   post_leaving();
 }
 

@@ -17,6 +17,9 @@ std::string seat_at_checkpoint_desk(const RunOptions& options, Time time_limit_a
 void post_leaving();
 // The same for a drain, which is certainly no part of a stop, so that nobody waits to see.
 void post_drained();
+// The same to the ranks, for a drain that may yet be put off or refused. It lasts for one attempt.
+void post_notice();
+void withdraw_notice();
 // The ranks are told to end, so whatever they exit with, their work is unfinished.
 void post_stopping();
 // So it may be after SIGUSR1 or SIGUSR2, with which a scheduler warns of its limit.

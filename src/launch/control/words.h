@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, kind, exit_code, cause, blame, decla
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RanksAccount, attempt, failure, outcome, own_stop, hearsay,
                                    pooled_stops, were_interrupted, signals_obeyed, unheeded_signals,
                                    ignored_signals, heeded_signals)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Wish, number, drained_host)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Wish, number, drained_host, hosts_next_in_line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WishAnswer, number, refusal, why_it_waits)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Copies::Name, epoch, number, lineage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Copies, epoch, name, ranks, pieces)
@@ -52,6 +52,7 @@ enum class Word : std::uint8_t {
   kKill,      // nothing: end the attempt without a grace
   kKnock,     // KnockOrders
   kSpares,    // how many are left
+  kNotice,    // nothing: it is to be drained once the ranks have ended
   kLeave,     // nothing: the keeper is drained
   kAnswer,    // WishAnswer
   kSucceed,   // the Presence of the keeper that had this one's seat

@@ -52,6 +52,7 @@ class Front : private Controller::Port {
   void signal_ranks(int signal) override { tell_machines(Word::kSignal, signal); }
   void stop_ranks(const StopRequests& why) override { tell_machines(Word::kStop, why); }
   void kill_ranks() override { tell_machines(Word::kKill); }
+  void give_notice(KeeperId keeper) override { switchboard_.line(keeper).send(Word::kNotice); }
   void send_away(KeeperId keeper) override { switchboard_.line(keeper).send(Word::kLeave); }
   void answer(KeeperId keeper, const WishAnswer& answer) override {
     switchboard_.line(keeper).send(Word::kAnswer, answer);

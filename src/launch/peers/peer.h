@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "launch/checkpoint_desk.h"
 #include "launch/ending.h"
 #include "launch/machine/attempt.h"
 #include "launch/machine/own_copies.h"
@@ -43,6 +44,7 @@ class Peer : private Regrouping::Port {
   void fail_attempt(const JobFailure& failure) override;
   void kill_attempt() override;
   void stop_attempt(const StopRequests& why) override { attempt_->stop(why); }
+  void take_notice() override { post_notice(); }
   void leave() override { begin_to_leave(Leave::kDrained); }
   void on_answer(const WishAnswer& answer) override { watchers_.answer(answer); }
   bool is_called(const std::string& card, const std::string& host) const override;

@@ -20,10 +20,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Plan, attempt, is_counted, restarts_used, ove
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, keeper, reaches, card, process, ticket, origin,
                                    quiet_ns, age_ns, longest_grace_ns, account, obstacle,
                                    is_stop_certain, has_stop_reached_all, spares_left, stop,
-                                   sends_away_until_ns, answer, round, targets, knocked_round,
-                                   missed, stamp_ns, your_stamp_ns, your_ticket, backed_ago_ns,
-                                   lent_ago_ns, lent_to_any_ago_ns, attempt, seed, phase,
-                                   has_accepted, have_all_accepted, sees_it_run, has_enough,
+                                   sends_away_until_ns, gives_notice, answer, round, targets,
+                                   knocked_round, missed, stamp_ns, your_stamp_ns, your_ticket,
+                                   backed_ago_ns, lent_ago_ns, lent_to_any_ago_ns, attempt, seed,
+                                   phase, has_accepted, have_all_accepted, sees_it_run, has_enough,
                                    may_run_elsewhere, may_have_run_elsewhere, news, outcome,
                                    is_overruled, final_code)
 

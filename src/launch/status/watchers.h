@@ -79,7 +79,7 @@ class KeepersDoor : public Watchers {
     if (goes_first) why_wishes_wait_.clear();
     goes_first ? wishes_.push_front(wisher) : wishes_.push_back(wisher);
     tell_of_wait();
-    if (goes_first) handlers_.on_wish(Wish(wishes_.front().wish));
+    if (goes_first || !wishes_.front().wish.is_a_stop()) make_first_wish();
   }
 
   void answer(const WishAnswer& answer) {
@@ -91,7 +91,7 @@ class KeepersDoor : public Watchers {
     why_wishes_wait_.clear();
     answer_wish(*wishes_.front().door, wishes_.front().caller, answer.refusal);
     wishes_.pop_front();
-    if (!wishes_.empty()) handlers_.on_wish(Wish(wishes_.front().wish));
+    if (!wishes_.empty()) make_first_wish();
   }
 
  private:
@@ -101,6 +101,15 @@ class KeepersDoor : public Watchers {
     Wish wish;
     bool knows_of_wait = false;
   };
+
+  void make_first_wish() {
+    Wish first = wishes_.front().wish;
+    for (std::size_t next = 1; next < wishes_.size(); ++next) {
+      if (!wishes_[next].wish.is_a_stop())
+        first.hosts_next_in_line.push_back(wishes_[next].wish.drained_host);
+    }
+    handlers_.on_wish(first);
+  }
 
   void tell_of_wait() {
     for (Wisher& each : wishes_) {

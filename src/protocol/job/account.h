@@ -45,8 +45,9 @@ enum class Leave : std::uint8_t {
 struct Wish {
   bool is_a_stop() const { return number != 0 && drained_host.empty(); }
 
-  std::int64_t number = 0;   // 0 for none
-  std::string drained_host;  // empty for a stop
+  std::int64_t number = 0;                        // 0 for none
+  std::string drained_host;                       // empty for a stop
+  std::vector<std::string> hosts_next_in_line{};  // whose drains wait behind this one
 };
 struct WishAnswer {
   bool operator==(const WishAnswer&) const = default;

@@ -62,7 +62,8 @@ class Controller {
 
     // Have each keeper knock at its targets, and pass what it has missed to on_knocked().
     virtual void begin_round(const Survey& /*survey*/) {}
-    virtual void send_away(KeeperId /*keeper*/) {}  // as if it had had SIGTERM
+    virtual void give_notice(KeeperId /*keeper*/) {}  // so that its ranks move their copies off it
+    virtual void send_away(KeeperId /*keeper*/) {}    // as if it had had SIGTERM
     virtual void answer(KeeperId /*keeper*/, const WishAnswer& /*answer*/) {}
     virtual void say(const std::string& line) = 0;
 
@@ -179,7 +180,8 @@ class Controller {
     Time old_ranks_gone_at{};  // those of the keeper that it has succeeded
     bool is_line_closed = false;
     bool has_orphans = false;
-    bool is_on_our_host = false;  // so no cut can part us
+    std::int32_t had_notice_in = -1;  // that attempt
+    bool is_on_our_host = false;      // so no cut can part us
     std::optional<NodeId> machine;
     std::optional<std::string> why_gone;
     Leave leave = Leave::kNone;
@@ -222,6 +224,8 @@ class Controller {
   std::optional<std::string> reason_for_drain_to_wait(const std::vector<KeeperId>& named,
                                                       Time asked_at, Time now) const;
   std::optional<std::string> drain(const std::string& host, Time now);
+  bool is_a_machine_leaving() const;
+  void give_notice_to(const std::string& host);
   void await_more_drains(Time now);
 
   // controller_seating.cpp: the next attempt.

@@ -47,6 +47,22 @@ std::string Controller::reason_to_refuse_drain(const std::vector<KeeperId>& name
   return port_.obstacle_to_drain(named).value_or("");
 }
 
+bool Controller::is_a_machine_leaving() const {
+  return is_running_ && std::ranges::any_of(roster(), [this](KeeperId id) {
+           return keepers_[id].leave != Leave::kNone;
+         });
+}
+
+// Its drain waits, but its time may be running out. The commit that is due can serve it too.
+void Controller::give_notice_to(const std::string& host) {
+  if (!is_a_machine_leaving()) return;
+  for (const KeeperId id : roster()) {
+    if (machine_of(id) && port_.is_called(id, host) &&
+        std::exchange(keepers_[id].had_notice_in, record_.attempt) != record_.attempt)
+      port_.give_notice(id);
+  }
+}
+
 // Nothing if the drain need not wait, and an empty reason if only for a pulse.
 //
 // A commit puts each piece on two machines, so the first host to leave an attempt takes no only
@@ -57,11 +73,9 @@ std::string Controller::reason_to_refuse_drain(const std::vector<KeeperId>& name
 // moment ago. The same goes for those who have the other copies.
 std::optional<std::string> Controller::reason_for_drain_to_wait(const std::vector<KeeperId>& named,
                                                                 Time asked_at, Time now) const {
-  const auto is_leaving = [this](KeeperId id) { return keepers_[id].leave != Leave::kNone; };
   const CopyMap copies = copy_map();
   const auto is_needed = [&](KeeperId id) { return machine_of(id) || copies.holds_any(id); };
-  if (is_running_ && std::ranges::any_of(roster(), is_leaving) &&
-      std::ranges::any_of(named, is_needed))
+  if (is_a_machine_leaving() && std::ranges::any_of(named, is_needed))
     return "another host is leaving, and the ranks may be writing their checkpoint";
   const auto can_do_without = [&](Time since) {
     std::vector<bool> stays(keepers_.size());

@@ -35,7 +35,8 @@ void Controller::on_interrupt(int signal, const std::string& cause, Time now) {
 std::optional<std::string> Controller::on_wish(const Wish& wish, Time now) {
   if (const std::string& host = wish.drained_host; !host.empty()) {
     auto refusal = drain(host, now);
-    if (refusal) drains_.erase(host);
+    refusal ? void(drains_.erase(host)) : give_notice_to(host);
+    for (const std::string& next : wish.hosts_next_in_line) give_notice_to(next);
     return refusal;
   }
   if (interrupted_by_ != 0 || is_over_) return "";

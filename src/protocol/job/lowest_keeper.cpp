@@ -116,6 +116,12 @@ std::map<KeeperId, std::string> Regrouping::targets_of(KeeperId keeper) const {
   return cards;
 }
 
+void Regrouping::give_notice(KeeperId keeper) {
+  ++orders_given_;
+  peers_[keeper].has_notice = true;
+  if (keeper == self_ && has_ranks_) port_.take_notice();
+}
+
 void Regrouping::send_away(KeeperId keeper) {
   ++orders_given_;
   if (keeper == self_) return obey({}, true);

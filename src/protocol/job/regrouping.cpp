@@ -108,6 +108,7 @@ void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
   }
   if (controller_) tell_controller(other.keeper, now);
   if (other.seed != own_.seed) return;
+  if (other.gives_notice && has_ranks_) port_.take_notice();
   if (other.your_ticket == own_.ticket) {
     const Time written_after = Time{} + Duration(other.your_stamp_ns);
     peer.sound_at = std::max(peer.sound_at, written_after - Duration(other.quiet_ns));
@@ -130,6 +131,7 @@ Standing Regrouping::standing_for(KeeperId receiver, Time now) const {
   standing.quiet_ns = (now - std::min(quiet_since_, now)).count();
   standing.stamp_ns = standing.account.written_at_ns = (now - Time{}).count();
   standing.sends_away_until_ns = peers_.at(receiver).sent_away_until_ns;
+  standing.gives_notice = peers_[receiver].has_notice;
   standing.answer = peers_[receiver].answer;
   standing.targets = targets_of(receiver);
   if (backed_at_ != Time::min()) standing.backed_ago_ns = (now - backed_at_).count();
@@ -234,7 +236,10 @@ void Regrouping::adopt(const Plan& plan, Time now) {
   survey_ = {};
   needed_until_ = std::min(needed_until_, now + kTimeToAccept);
   backed_at_ = Time::min();
-  for (Peer& peer : peers_) peer.sound_at = Time::min();
+  for (Peer& peer : peers_) {
+    peer.sound_at = Time::min();
+    peer.has_notice = false;
+  }
   if (std::ranges::count(plan.tickets, own_.ticket) == 0 || has_ranks_) return;
   own_.ticket = port_.random_name();
   own_.phase = Phase::kAccepted;

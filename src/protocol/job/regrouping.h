@@ -63,6 +63,7 @@ struct Standing {
   // The receiver, if it reads this before then by its own clock. Later another controller may have
   // sent away the other holder of its checkpoint files.
   std::int64_t sends_away_until_ns = 0;
+  bool gives_notice = false;  // to the receiver, in this plan
   WishAnswer answer;
 
   // A round of the controller's Survey with the cards of the receiver's targets, and the answer.
@@ -107,7 +108,8 @@ class Regrouping : private Controller::Port {
     virtual void fail_attempt(const JobFailure& failure) = 0;
     virtual void kill_attempt() = 0;
     virtual void stop_attempt(const StopRequests& /*why*/) {}
-    virtual void leave() {}  // as after SIGTERM
+    virtual void take_notice() {}  // again and again
+    virtual void leave() {}        // as after SIGTERM
     virtual void on_answer(const WishAnswer& /*answer*/) {}
     virtual std::string random_name() = 0;
     // At the link ports on these cards. Pass what it has missed to on_knocked().
@@ -180,6 +182,7 @@ class Regrouping : private Controller::Port {
     bool is_line_closed = false;
     Time lent_at = Time::min();  // when it was last heard before there was news
     std::int64_t sent_away_until_ns = 0;
+    bool has_notice = false;
     bool is_owed_a_drain = false;  // since that order has come too late
     WishAnswer answer;
   };
@@ -216,6 +219,7 @@ class Regrouping : private Controller::Port {
   std::optional<std::string> obstacle_to_drain(const std::vector<KeeperId>& named) override;
   void stop_ranks(const StopRequests& why) override { obey(why, false); }
   void begin_round(const Survey& survey) override;
+  void give_notice(KeeperId keeper) override;
   void send_away(KeeperId keeper) override;
   void answer(KeeperId keeper, const WishAnswer& answer) override;
   void say(const std::string& line) override;

@@ -20,7 +20,7 @@ LOADS = ("sh", "-c", f"until [ -e loaded ]; do sleep 0.05; done; exec {SAVER}")
 class Table(SaverTest):
     """A launcher's class gives launch()."""
 
-    HOSTS = 6
+    HOSTS = 7
 
     def begin(self, machines, spares):
         (self.directory / "loaded").touch()
@@ -32,8 +32,9 @@ class Table(SaverTest):
         for host in range(machines, machines + spares):
             wait_until(lambda host=host: "sluice-sweeper" in self.processes_on(host).values(), "it")
 
-    def drain(self, host):
-        return self.start_command(*self.network.on(host), SLUICE, "drain", network.address(host))
+    def drain(self, host, typed_on=None):
+        return self.start_command(*self.network.on(typed_on or host), SLUICE, "drain",
+                                  network.address(host))
 
     def await_departure(self, host):
         wait_until(lambda: not self.processes_on(host), "the host to leave")
@@ -64,6 +65,20 @@ class Table(SaverTest):
         (self.directory / "loaded").touch()
         self.assert_succeeds(second)
         self.await_departure(2)
+        self.finish()
+
+    def check_one_commit_serves_all_notices(self):
+        """Hosts 1 and 3 hold each other's copies. All drains are typed on one host."""
+        self.begin(4, 3)
+        (self.directory / "loaded").unlink()
+        slow = self.ranks()[2]
+        processes.send_signal([slow], signal.SIGSTOP)
+        self.assert_succeeds(self.drain(0, 2))
+        drains = [self.drain(host, 2) for host in (1, 3)]
+        wait_until(lambda: all(each.out for each in drains), "them to wait")
+        processes.send_signal([slow], signal.SIGCONT)
+        self.assert_succeeds(*drains)  # with no restore
+        (self.directory / "loaded").touch()
         self.finish()
 
     def check_drains_in_a_row(self):
@@ -100,6 +115,9 @@ class OverSsh(Table, ssh_hosts.SshTest):
     def test_the_drain_of_a_second_holder_waits_for_the_restore(self):
         self.check_second_holder_waits()
 
+    def test_one_commit_serves_all_notices(self):
+        self.check_one_commit_serves_all_notices()
+
     def test_drains_in_a_row(self):
         self.check_drains_in_a_row()
 
@@ -125,6 +143,9 @@ class UnderJoin(Table, ssh_hosts.HostsTest):
 
     def test_the_drain_of_a_second_holder_waits_for_the_restore(self):
         self.check_second_holder_waits()
+
+    def test_one_commit_serves_all_notices(self):
+        self.check_one_commit_serves_all_notices()
 
     def test_drains_in_a_row(self):
         self.check_drains_in_a_row()

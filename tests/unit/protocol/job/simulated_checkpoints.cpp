@@ -28,12 +28,16 @@ Copies Checkpoints::look(KeeperId id) const {
   return copies;
 }
 
-// A later commit that was never confirmed is as good.
+// A later commit that was never confirmed is as good, once a ledger names it.
 bool Checkpoints::is_confirmed_whole_on(const std::vector<bool>& is_there) const {
-  std::map<Stamp, std::set<RankId>> all;
+  std::map<Stamp, std::set<RankId>> all{{confirmed_, {}}};
+  for (std::size_t id = 0; id < disks_.size(); ++id) {
+    if (is_there[id] && disks_[id].ledger) all.try_emplace(disks_[id].ledger->newest);
+  }
   for (std::size_t id = 0; id < disks_.size(); ++id) {
     for (const auto& [stamp, held] : disks_[id].pieces) {
-      if (is_there[id] && stamp >= confirmed_ && stamp.lineage == confirmed_.lineage)
+      if (is_there[id] && all.contains(stamp) && stamp >= confirmed_ &&
+          stamp.lineage == confirmed_.lineage)
         all[stamp].insert(held.begin(), held.end());
     }
   }
@@ -152,6 +156,7 @@ bool Checkpoints::step(Progress& job, bool is_stopping, const std::vector<NodeId
       job.stage = Stage::kConfirmed;
       break;
     case Stage::kConfirmed:
+      if (!job.leaving.empty()) job.leaving = leaving;  // they vote again
       if (const Layout layout = layout_of(job);
           !job.leaving.empty() && std::ssize(job.leaving) < machines_) {
         const Layout::Moves moves = layout.moves_off(job.leaving, layout.holders());

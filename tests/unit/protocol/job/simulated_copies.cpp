@@ -23,7 +23,9 @@ bool Hosts::run_library(Attempt& attempt) {
   if (!job_.checkpoints) return true;
   std::vector<NodeId> leaving;
   for (NodeId machine = 0; machine < job_.machines; ++machine) {
-    if (hosts_[attempt.roster[machine]].account.leave != Leave::kNone) leaving.push_back(machine);
+    const Host& host = hosts_[attempt.roster[machine]];
+    if (host.account.leave != Leave::kNone || (host.ranks && host.ranks->has_notice))
+      leaving.push_back(machine);
   }
   std::vector<bool> is_sound(job_.keepers());
   const bool is_restore = attempt.progress.stage == Stage::kLoading;

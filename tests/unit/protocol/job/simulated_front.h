@@ -197,6 +197,9 @@ class Front : public Hosts, private Controller::Port {
   void kill_ranks() override {
     tell_machines([this](KeeperId id) { Hosts::kill_ranks(id, {}); });
   }
+  void give_notice(KeeperId id) override {
+    keepers_[id].from_front.emplace_back([this, id] { take_notice(id); });
+  }
   void send_away(KeeperId id) override {
     keepers_[id].from_front.emplace_back([this, id] { leave(id, Leave::kDrained); });
   }

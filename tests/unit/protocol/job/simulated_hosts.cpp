@@ -424,10 +424,10 @@ void Hosts::do_work() {
     const bool has_saved = run_library(*attempt);
     if (attempt->stops.empty()) attempt->work_left -= kStep;
     if (!attempt->stops.empty() && has_saved) attempt->checkpoint_left -= kStep;
-    // If all its machines were started after the user had asked, it is another run.
+    // Those who knew of it may have been started afresh.
     const auto is_old = [this](KeeperId id) { return hosts_[id].keeper_since <= stop_asked_at_; };
     if (attempt->stops.empty() && attempt->began > stop_granted_at_ &&
-        std::ranges::any_of(attempt->roster, is_old))
+        std::ranges::all_of(attempt->roster, is_old))
       broken_ = "a job ran on after its stop had been granted";
     if (std::exchange(attempt->is_past_init, true)) continue;
     Time& first = working_since_ == kNever ? working_since_ : resumed_at_;

@@ -56,6 +56,7 @@ class Hosts {
     Time ends_at = kNever;
     Time lease_end = kNever;
     Time grace_ends_at = kNever;  // after SIGTERM
+    bool has_notice = false;
   };
   struct Host {
     bool has_power = true;
@@ -113,6 +114,9 @@ class Hosts {
   void kill_ranks(KeeperId id, const JobFailure& failure);
   void keep_lease(KeeperId id, Time end);
   void knock(KeeperId id, std::int64_t round, const std::vector<KeeperId>& targets);
+  void take_notice(KeeperId id) {
+    if (hosts_[id].ranks) hosts_[id].ranks->has_notice = true;
+  }
   bool look_at_copies(KeeperId id);
   void note_answer(const WishAnswer& answer);
   void note_exit_code(std::int32_t code, const std::string& attempt);

@@ -157,8 +157,8 @@ TEST_P(SimulatedLaunch, BothHoldersOfAPieceCanBeDrainedAtAnyInterval) {
 }
 
 TEST_P(SimulatedLaunch, HostsThatAreDrainedTogetherCostOneRestart) {
-  Scenario job{.machines = 12, .spares = 5, .work = seconds(20)};
-  for (const KeeperId id : {1, 2, 3, 7}) job.faults.push_back({Kind::kDrain, seconds(5), id});
+  Scenario job{.machines = 12, .spares = 6, .work = seconds(20)};
+  for (const KeeperId id : {1, 2, 3, 8, 9}) job.faults.push_back({Kind::kDrain, seconds(5), id});
   EXPECT_EQ(outlive(with_copies(job))->attempts(), 2);
 }
 

@@ -53,6 +53,7 @@ class Peers : public Hosts {
     void fail_attempt(const JobFailure& failure) override { world.fail(id, failure); }
     void kill_attempt() override { world.kill_ranks(id, {.blame = Blame::on_rank()}); }
     void stop_attempt(const StopRequests& why) override { world.stop_ranks(id, why); }
+    void take_notice() override { world.take_notice(id); }
     void leave() override { world.leave(id, Leave::kDrained); }
     void on_answer(const WishAnswer& answer) override { world.note_answer(answer); }
     std::string random_name() override { return std::to_string(++world.names_); }
