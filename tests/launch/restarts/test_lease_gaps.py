@@ -76,6 +76,18 @@ class OverSsh(ssh_hosts.SshTest):
         (self.directory / "never").touch()
         self.assertEqual((new.code, list(self.directory.glob(".sluice*"))), (0, []))
 
+    def test_a_sign_whose_holder_was_killed_as_it_made_it_holds_nothing_back(self):
+        job = ("-n", 1, "--grace", 600, subject(), "until", "never")
+        old = self.start("--hosts", network.address(0), *job)
+        old.wait_ready(1)
+        old.process.send_signal(signal.SIGSTOP)
+        sign = wait_for_sign(self)
+        processes.send_signal(self.processes(), signal.SIGSTOP)
+        self.kill_what_is_left()
+        for file in sign, *self.directory.glob(".sluice-fronts-*/*"):
+            file.write_bytes(b"")
+        self.start(*job).wait_ready(1)
+
     def test_a_rerun_without_a_front_waits_for_ranks_whose_front_has_fallen_silent(self):
         job = ("-n", 1, subject(), "until", "never")
         old = self.start("--hosts", network.address(0), *job)
