@@ -1,18 +1,11 @@
-# `--library system` ran on Sluice in a shell that was set up for another launcher
+# `--library system` ran a program from our `mpicc` on Sluice
 
-**Found by.** A tester of the operator's tools, on the running system.
+**Found by.** An independent tester.
 
-**How it showed.** With Sluice's folder in `LD_LIBRARY_PATH`, or its library in `LD_AUDIT`, a program that was built with MPICH ran on Sluice without a word. So a comparison of the two compared Sluice with itself.
+**How it showed.** The program printed Sluice's version, so the manual's comparison with MPICH compared Sluice with itself.
 
-**Cause.** The option only kept `sluice run` from adding that folder.
+**Cause.** The launcher only takes our folder out of `LD_LIBRARY_PATH`, and the program's `RUNPATH` leads there anyway.
 
-**Fix.** It also takes the two out of the ranks' variables, under whatever name they are given (`launch/process/program.cpp`). A program that our `mpicc` has built has no MPICH of its own, and still runs on Sluice's library.
+**Fix.** `MPI_Init` fails if `SLUICE_LIBRARY` is `system`, under any launcher, and names the cure. The launcher does not add MPICH's folder itself: that is often `/usr/lib`, which would then beat the `RUNPATH` of all the user's other libraries.
 
-**Test.** `test_nor_is_it_if_the_shell_is_set_up_for_another_launcher` in `tests/launch/options/test_system_library.py`, and the test after it.
-
-**Cost.** If Sluice shares its folder with other libraries that the program finds only by `LD_LIBRARY_PATH`, the program does not start under this option.
-
-**What failed on the way.** Nothing.
-
-**Review.** The reproduction passes, and the two tests do under ASan too. MPICH ran with both variables set, on two nodes, with two programs, and with the folder named twice, by a relative path or by a link. Sluice still runs if
-`LD_PRELOAD` names it, if the folder is that of another installation, or if a semicolon comes before it in the list. No documented recipe does that.
+**Test.** `test_a_program_that_loads_ours_anyway_is_refused` in `tests/launch/options/test_system_library.py`.

@@ -68,6 +68,12 @@ Attachment Attachment::from_environment() {
     pmi::application_number = pmi::number_in(pmi::kApplicationVariable).value_or(0);
     return Attachment(admission_by_sluice_run());
   }
+  // A comparison with MPICH would otherwise compare Sluice with itself.
+  if (pmi::setting_in("SLUICE_LIBRARY") == "system") {
+    throw std::runtime_error(
+        "the system's MPI library was asked for, but the program has loaded Sluice; put MPICH's "
+        "folder into LD_LIBRARY_PATH, or build the program with MPICH's mpicc");
+  }
   if (auto admission = join_other_launcher(nearest)) return Attachment(std::move(*admission));
   if (os::has_inherited_shared_memory()) {  // running alone would give answers that look right
     throw std::runtime_error(

@@ -4,7 +4,7 @@ import os
 import signal
 
 from harness import LaunchTest, subject, two_programs
-from job_test import BUILD
+from job_test import BUILD, HYDRA
 
 SYSTEM = ("--library", "system")
 
@@ -36,6 +36,17 @@ class SystemLibrary(LaunchTest):
             run = self.start("-n", 1, *SYSTEM, "ldd", subject(), env=variables)
             self.assert_succeeds(run)
             self.assertNotIn(str(BUILD), run.out)
+
+    def test_a_program_that_loads_ours_anyway_is_refused(self):
+        program = BUILD / "tests/stoppable"  # it has our folder as its RUNPATH
+        wish = {"SLUICE_LIBRARY": "system"}
+        runs = [run for runs in self.each_form(3, *SYSTEM, "--grace", 0, program, "saves")
+                for run in runs if run.code]
+        runs += [self.start_command(*launcher, program, "saves", env=wish)
+                 for launcher in ([], [*HYDRA, "-n", 1], [BUILD / "bin/mpiexec", "-n", 1])]
+        self.assertEqual([(run.code != 0, run.out) for run in runs], [(True, "")] * 8)
+        self.assertGreaterEqual(sum("put MPICH's folder" in run.err for run in runs), 6)
+        self.assert_sums([self.start("-n", 2, "--library", "sluice", subject(), "sum", env=wish)], 2)
 
     def test_other_folders_of_libraries_are_kept(self):
         run = self.start("-n", 1, *SYSTEM, "printenv", "LD_LIBRARY_PATH",
