@@ -20,7 +20,7 @@ Under Open MPI's `mpirun`, MPICH ran each of three ranks as a job of its own. Ea
 that is Sluice or `SLUICE_LIBRARY` is `system`. `sluice run --library system` sets that. A first trial looked for one of our own symbols instead. That would pass if
 both libraries are loaded, as with `LD_PRELOAD`. The object comes last in the link line, since CMake's FindMPI takes the first library for MPI's.
 
-**Elsewhere.** `mpicxx`, `mpifort`, pkg-config and CMake had the same gap, and are covered. A link line that was written by hand needs `-lsluice-check`.
+**Elsewhere.** `mpicxx`, `mpifort`, pkg-config and CMake had the same gap, and are covered. A link line that was written by hand [still needs `-lsluice-check`](hand-linked-program-runs-on-mpich.md).
 
 **Test.** In `packaging`: `test_what_our_mpicc_built_runs_on_mpich_only_if_asked` and the two after it. Every way to build that is tested there must now refuse MPICH.
 

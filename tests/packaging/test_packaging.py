@@ -8,6 +8,7 @@ import unittest
 from pathlib import Path
 
 from job_test import BUILD, HYDRA, SOURCE, exit_code_of_tcp_check, scratch_folder
+from open_bug import open_bug
 
 HERE = Path(__file__).resolve().parent
 HELLO = HERE / "project" / "hello.c"
@@ -84,6 +85,12 @@ class Installed(Scratch):
                       run(*HYDRA, "-n", 2, program, LD_LIBRARY_PATH=folder, SLUICE_LIBRARY="system"))
         self.assertIn("2 ranks on MPICH", run(self.prefix / "bin/sluice", "run", "-n", 2, "--library", "system",
                                               program, LD_LIBRARY_PATH=folder))
+
+    @open_bug("hand-linked-program-runs-on-mpich", "AssertionError not raised")
+    def test_what_was_linked_by_hand_refuses_mpich(self):
+        home, program = self.prefix / "lib/sluice", self.directory / "by_hand"
+        run("cc", HELLO, "-o", program, f"-I{home}/include", f"-L{home}/lib", f"-Wl,-rpath,{home}/lib", "-lmpich")
+        self.assert_refuses_mpich(program)
 
     def test_what_our_mpifort_built_refuses_mpich(self):
         (source := self.directory / "start.f90").write_text("use mpi\ncall MPI_Init(i)\ncall MPI_Finalize(i)\nend\n")
