@@ -10,6 +10,7 @@ void Regrouping::take_control(Time now) {
   if (plan_.attempt >= 0) controller_->take_over(plan_, now);
   // The keeper that ran the last controller may have told us how it left.
   for (KeeperId keeper = 0; keeper < std::ssize(peers_); ++keeper) {
+    peers_[keeper].is_new_to_controller = false;
     if (peers_[keeper].standing) tell_controller(keeper, now);
   }
 }
@@ -28,7 +29,10 @@ void Regrouping::tell_controller(KeeperId keeper, Time now) {
     if (own_.sees_it_run && controller_->is_sound() && !standing.account.is_predecessor_gone)
       return;
     controller_->on_successor(keeper, now);
+  } else if (!machine && peers_[keeper].is_new_to_controller) {
+    controller_->on_successor(keeper, now);  // its seat may have been given up meanwhile
   }
+  peers_[keeper].is_new_to_controller = false;
   const bool is_fresh = hears(keeper, now);
   if (is_fresh) controller_->on_heard(keeper, now);
   Account account =

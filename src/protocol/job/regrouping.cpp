@@ -71,8 +71,7 @@ void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
   if (peer.standing && peer.standing->process != other.process) {
     peer.sent_away_until_ns = 0;
     peer.is_owed_a_drain = false;
-    if (controller_ && !controller_->machine_of(other.keeper))
-      controller_->on_successor(other.keeper, now);
+    peer.is_new_to_controller = controller_.has_value();
   }
   if (peer.sent_away_until_ns != 0 && other.stamp_ns >= peer.sent_away_until_ns &&
       other.account.leave == Leave::kNone) {

@@ -182,6 +182,7 @@ class Regrouping : private Controller::Port {
     bool is_line_closed = false;
     Time lent_at = Time::min();  // when it was last heard before there was news
     std::int64_t sent_away_until_ns = 0;
+    bool is_new_to_controller = false;  // it has been started afresh
     bool has_notice = false;
     bool is_owed_a_drain = false;  // since that order has come too late
     WishAnswer answer;

@@ -18,12 +18,16 @@ WRITER = BUILD / "tests/late_writer"
 
 class OnOneHost(LaunchTest):
     def stop_under_mpiexec(self, where, workers):
-        """It goes by the ranks' own codes, since mpiexec often drops them after a signal."""
-        run = self.start_command(*HYDRA, "-n", 2, "sh", "-c", 'trap : TERM; "$@"; echo code $?',
-                                 "sh", WRITER, where, stdin=endless_input())
+        """It goes by the ranks' own codes, since mpiexec often drops them after a signal. Their
+        wrappers stay, lest mpiexec signal a stranger that has got the id of one."""
+        script = 'trap : TERM; "$@"; echo code $?; until [ -e leave ]; do sleep 0.05; done'
+        run = self.start_command(*HYDRA, "-n", 2, "sh", "-c", script, "sh", WRITER, where,
+                                 stdin=endless_input())
         wait_until(lambda: len(run.lines("working")) == workers
                    and len(run.lines("code")) == 2 - workers, "the work")
         os.kill(run.pid, signal.SIGTERM)
+        wait_until(lambda: len(run.lines("code")) == 2, "the ranks")
+        (self.directory / "leave").touch()
         run.process.wait(60)
         self.assertEqual(len(run.lines("stopped")), workers)
         self.assertEqual(run.lines("code")[-1], "code 143")

@@ -145,6 +145,10 @@ TEST(SimulatedJoin, TwoControllersDoNotEachSendAwayOneOfTwoHolders) {
   EXPECT_EQ(Peers(job.requeued()).run(), "");
 }
 
+TEST(SimulatedJoin, AHolderThatIsBackFromAShutdownBeforeItsAttemptFailsGetsASeat) {
+  EXPECT_EQ(Peers(Scenario::draw_with_copies(Mode::kJoin, 160'721)).run(), "");
+}
+
 TEST_P(SimulatedLaunch, BothHoldersOfAPieceCanBeDrainedAtAnyInterval) {
   for (const Duration loading : {seconds(0), seconds(8)}) {
     for (Duration gap{}; gap < loading + seconds(7); gap += Hosts::kStep) {
