@@ -82,6 +82,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [context-ids](context-ids.md) | agreeing on a new communicator's context among threads |
 | [datatype-maps](datatype-maps.md) | derived datatypes without a packed copy |
 | [files-of-our-own](files-of-our-own.md) | why ROMIO was replaced; writes that never touch a gap, and what that costs |
+| [fortran-fail-closed](fortran-fail-closed.md) | `mpifort` counts what it cannot resolve as dangerous |
 | [mpi-fine-points](mpi-fine-points.md) | the rarer choices that the standard leaves open |
 | [files](files.md) | overturned: MPI-IO by linking ROMIO, and what it does when a disk fills |
 | [collective-order](collective-order.md) | the same bits from every algorithm |
@@ -122,6 +123,9 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [stopped-srun](stopped-srun.md) | why `srun` is kept stopped while a job runs |
 | [who-asked-for-the-end](who-asked-for-the-end.md) | telling the user's SIGTERM from a shutdown and from the time limit |
 | [what-a-commit-promises](what-a-commit-promises.md) | messages on their way, a drain's copies, racks, a folder that hangs, and what a commit costs |
+| [checkpoint-inputs](checkpoint-inputs.md) | comparing a rerun's input: contents or dates, and which files are outputs |
+| [checkpoint-deletion](checkpoint-deletion.md) | the proofs on which a checkpoint is deleted, and `sluice finished` |
+| [announced-ends](announced-ends.md) | who asks Slurm for its limit, and the signals that mean SIGTERM |
 | [zero-means-finished](zero-means-finished.md) | why no stop gives exit code 0, and when a signal counts |
 | [controller-knows-the-copies](controller-knows-the-copies.md) | drains that wait, seats for holders, and the simulator's disks |
 | [no-privilege](no-privilege.md) | the knock without a filter, a hidden `slurmstepd`, and tests as an ordinary user |

@@ -36,4 +36,4 @@ The first form stopped each rank with `PTRACE_INTERRUPT`, and so [cut system cal
 For a sleeping thread the kernel gives only the stack pointer and the program counter. So the stack ends early at a frame that needs a register which no inner frame has saved: the frame pointer of unoptimised code, and on ARM probably the link register, which we have not run. It is read again if the thread has moved.
 
 A running rank's watchdog sets a timer on the first thread's time in user mode. Its SIGURG therefore comes between two system calls, and is ignored unless the thread is traced. The watchdog renews it every 5 ms, since the kernel parks a periodic timer whose signal is ignored.
-One gap is left: while a rank is traced, a signal that it ignores, such as SIGCHLD, wakes its call too. Tracing ends as soon as the rank is seen asleep, so that takes a signal within some 100 µs.
+We thought that only a gap of 100 µs was left. A tester showed [two wider ones](bugs/stacks-still-cut-system-calls-short.md).

@@ -614,5 +614,11 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A sound job under `mpiexec` failed the `sluice run` around it](witness-fails-the-outer-job.md) |  | fixed |
 | [A job that is stopped between two attempts leaves its last commit only on its machines](stop-between-attempts-is-not-shared.md) |  | open |
 | [If a job was stopped during a drain, its last commit never reached the shared folder](stop-during-a-drain-is-not-shared.md) |  | fixed |
+| [gfortran ignores the strides of an associate name that goes to a procedure of the program](fortran-associate-name-for-a-procedure-loses-its-stride.md) |  | open |
+| [A program that was linked by hand can run on MPICH](hand-linked-program-runs-on-mpich.md) |  | open |
+| [`sluice status --stacks` can still cut short a call of a rank that computes](stacks-still-cut-system-calls-short.md) |  | open |
+| [A crash still hung the job if the program's handler called ours, and parked a second entry](crash-under-a-chaining-handler-still-hangs.md) |  | fixed |
+| [An empty sign held a rerun back for a whole term](empty-sign-holds-a-rerun-back.md) |  | fixed |
+| [Of several notices at once, the commit heard only of the first](waiting-drains-are-hidden-from-the-commit.md) |  | fixed |
 
 The causes of K121 and K129 are inferred, and K120 and K123 have not been reproduced. From K103 on, the numbers are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.

@@ -223,3 +223,7 @@ class OpenBugs(unittest.TestCase):
     @open_bug("calls-that-open-mpi-accepts-end-the-job", SHOWS)
     def test_calls_that_open_mpi_accepts_end_the_job(self):
         self.reproduce()
+
+    @open_bug("stacks-still-cut-system-calls-short", SHOWS)
+    def test_stacks_still_cut_system_calls_short(self):
+        self.reproduce()

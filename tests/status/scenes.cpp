@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
 
 #include "e2e/programs/program.h"
@@ -129,6 +130,19 @@ void CrashInMallocBesideCompiledCode() {
   void* volatile block = malloc(5000);
   [[maybe_unused]] void* volatile next = malloc(5000);
   for (int time = 0; time < 2; ++time) free(block);
+}
+
+// As a crash reporter does, it calls the handler before it, and parks a second crash.
+void InstallReporter() {
+  static struct sigaction before {};
+  struct sigaction reporter {};
+  reporter.sa_flags = SA_SIGINFO;
+  reporter.sa_sigaction = [](int signal, siginfo_t* fault, void* context) {
+    static std::atomic<bool> has_entered = false;
+    for (const bool is_second = has_entered.exchange(true); is_second;) pause();
+    before.sa_sigaction(signal, fault, context);
+  };
+  sigaction(SIGABRT, &reporter, &before);
 }
 
 // The line that names the bad buffer then waits for ever.
@@ -315,7 +329,8 @@ int main(int argc, char** argv) {
     if (scene == "poll") Poll(1);
     if (scene == "poll-often") Poll(1000);
     while (scene.starts_with("spin") && access("go", F_OK) != 0) Spin();
-    if (scene == "crash-in-malloc") CrashInMallocBesideCompiledCode();
+    if (scene == "crash-in-malloc-reported") InstallReporter();
+    if (scene.starts_with("crash-in-malloc")) CrashInMallocBesideCompiledCode();
     if (scene == "crash-with-full-pipe") CrashWithFullErrorPipe();
     if (scene.starts_with("crash-")) Crash(scene != "crash-store");
     if (scene == "thread") WaitForOwnThread();

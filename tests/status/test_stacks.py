@@ -106,6 +106,7 @@ class Crashes(SceneTest):
     def test_a_handler_that_cannot_go_on_does_not_keep_the_rank_alive(self):
         for scene, number in (
             ("crash-in-malloc", signal.SIGABRT),
+            ("crash-in-malloc-reported", signal.SIGABRT),
             ("crash-with-full-pipe", signal.SIGSEGV),
         ):
             run = self.crash(scene)

@@ -100,9 +100,19 @@ void name_bad_buffer(const void* address) {
   std::ignore = write(STDERR_FILENO, line.data(), end.out - line.data());
 }
 
+void on_fault(int signal, siginfo_t* fault, void* context);
+
+void handle(int signal) {
+  struct sigaction action {};
+  action.sa_sigaction = on_fault;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  sigaction(signal, &action, nullptr);
+}
+
 void on_fault(int signal, siginfo_t* fault, void* /*context*/) {
   // The time is up, or the unwinder has faulted on a smashed stack, or another thread has crashed.
   if (int first = 0; !signal_being_explained.compare_exchange_strong(first, signal)) die_of(first);
+  handle(signal);  // the program's own handler may have called this one, and would park the timer's
   const bool was_sent =
       fault->si_code <= 0 || (signal == SIGBUS && fault->si_code == BUS_MCEERR_AO);
   const bool is_own_doing = !was_sent || (signal == SIGABRT && fault->si_pid == getpid());
@@ -123,10 +133,7 @@ void explain_crashes(int world_rank) {
   for (const auto& [signal, name] : kCrashes) {
     struct sigaction action {};
     sigaction(signal, nullptr, &action);
-    if (action.sa_handler != SIG_DFL) continue;
-    action.sa_sigaction = on_fault;
-    action.sa_flags = SA_SIGINFO | SA_ONSTACK;
-    sigaction(signal, &action, nullptr);
+    if (action.sa_handler == SIG_DFL) handle(signal);
   }
 }
 
