@@ -27,7 +27,7 @@ Each rank used to note its own exit code, and the next run added up what it coul
 |---|---|
 | A call in the program | It comes before the exit code too |
 | The same command again, with a setting | It finds the right folder without a name. But the program would start, and may truncate its output before its first call |
-| **`sluice finished`, on each machine** | It needs the job's name or folder |
+| **`sluice finished`, on each machine** | It needs the job's name or folder, and the library's mark that the ranks got to their end without a signal |
 
 Marks of format 1 are believed as that release believed them. Ignoring them would resume a finished job with nothing to compare.
 

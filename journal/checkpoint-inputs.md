@@ -20,11 +20,13 @@ first looks for an unfinished checkpoint of format 1 under the old number. `test
 ## Contents or dates
 
 Size and date refuse a script that writes its parameters anew at each requeue, and any file that is copied to each node. They also miss `cp -p`. Reading everything could take hours.
-So a file of up to 64 MiB is read, as is any program, and a larger one is known by its size, its date and 64 samples. Ranks that see the same path, size and date let one of them read for all.
+We first read only files of up to 64 MiB, and [a staged model was refused](bugs/staged-model-refuses-the-requeue.md). Now up to 16 GiB are read, and the rest is known by size, date and 64 samples. A record has both digests, since
+another run may read other files. Ranks that see the same path, size and date share the reading in parts of 64 MiB, whose digests are added, so their number does not matter. Hosts whose own files differ
+although all three are the same would be taken for one.
 
 ## Which files are outputs
 
-`--output image.sgy` looks like `--model vp.sgy`. A file that was not there at the start is ignored. For the others:
+`--output image.sgy` looks like `--model vp.sgy`. A file that was not there at the start is ignored, although it may be an optional input: most jobs make their output, and could die before anybody has noted that. For the others:
 
 | Option | |
 |---|---|
@@ -35,13 +37,15 @@ So a file of up to 64 MiB is read, as is any program, and a larger one is known 
 | A file's date against the job's end | Nobody notes the end of a job that is killed, and the server has another clock |
 | **inotify, from one rank on each host** | It does not say who wrote. But a write on the login node gives no event, and a read shows an input |
 
-So a change is the job's own if it was made on one of its machines, unless the file was read there and was unchanged at the first commit. A change after the last commit leaves a mark at the next vote,
-at `MPI_Finalize` and at the exit. Two kinds of job are refused wrongly, and need the override: one that overwrites an old output for the first time and dies before any of those, and one that reads a file and first rewrites it
-after a commit. [One edit still passes.](bugs/input-edited-before-the-first-commit.md)
+So a change is the job's own if it was made on one of its machines, unless the file was read there and was unchanged at the first commit. A change after the last commit leaves a mark.
+We wrote that at the exit, then also at each vote, and at last from a thread, since [a job is stopped while it writes its result](bugs/half-written-output-refuses-the-requeue.md).
+Two kinds of job are refused wrongly, and need the override. One dies within milliseconds of its first write to an old output. In the other, someone on its host reads the old output early, and the job first rewrites it
+after a commit, and closes it before we look. [One edit still passes.](bugs/input-edited-before-the-first-commit.md)
 
 A restart compares too, but only says what differs. A program is often rebuilt while its job runs, and the manual promises that a restart resumes.
 
 ## `FRESH=1` at a requeue
 
 The same number of the scheduler's job is not enough: a user in `salloc` who gives `FRESH=1` twice means it twice. So the turn must differ too. If the input differs as well, the job is refused and nothing is discarded,
-since a false alarm would otherwise cost all its work. A script that loops over an inherited variable with `FRESH=1`, and is requeued, resumes the interrupted input in its first round. It needs a name for each.
+since a false alarm would otherwise cost all its work. We had accepted that a requeued loop over an inherited variable would resume the wrong round. [A tester did not](bugs/requeue-with-fresh-1-resumes-another-shot.md).
+Counting the launches would fail for a script that skips the rounds that it has done, so only a checkpoint of the first launch is resumed, and any other is refused.

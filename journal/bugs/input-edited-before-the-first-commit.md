@@ -3,7 +3,7 @@
 **Found by.** The author of [the comparison](../checkpoint-inputs.md), while writing it.
 
 **How it shows.** A named job reads `params`. On the same host the user edits that file and ends the job, which writes its first commit. The rerun resumes it,
-with a line that names `params` as not compared. So it does after a later edit, if only a wrapper has read the file.
+with a line that names `params` as not compared. So it does after a later edit, if the job had not been seen to read the file by its first commit.
 
 **Cause.** Arguments name outputs as well as inputs, and Linux does not tell an ordinary user which process has written a file.
 

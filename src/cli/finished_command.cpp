@@ -16,18 +16,14 @@ std::string variable(const char* name, const char* otherwise = "") {
   return value && *value ? value : otherwise;
 }
 
-// It takes no lock, since a launcher may run many of us on one machine.
-void refuse_if_in_use(const Shelf& shelf) {
+// The last ledger there, unless another of us has just removed it. We take no lock, since a
+// launcher may run many of us on one machine.
+std::optional<Ledger> last_ledger_of(const Shelf& shelf) {
   if (shelf.is_locked())
     throw launch::LaunchError(fmt::format("a running job uses {}", shelf.path().native()));
-}
-
-void mark_as_finished(const Shelf& shared) {
-  refuse_if_in_use(shared);
-  const std::vector<Ledger> ledgers = shared.ledgers().readable;
-  if (ledgers.empty()) return;
-  const Ledger& last = *std::ranges::max_element(ledgers, &Ledger::is_behind);
-  shared.put(MarkKind::kFinished, {last.newest.lineage, last.epoch});
+  const std::vector<Ledger> ledgers = shelf.ledgers().readable;
+  if (ledgers.empty()) return std::nullopt;
+  return *std::ranges::max_element(ledgers, &Ledger::is_behind);
 }
 
 }  // namespace
@@ -46,21 +42,35 @@ void declare_finished(const std::vector<std::string>& arguments) {
   if (!folder.filename().native().starts_with("sluice-checkpoints-"))
     folder = folder_of(variable("SLUICE_CHECKPOINT_LOCAL", "/dev/shm"), number_of_name(job));
   const std::vector<Path> shelves = shelves_beside(folder / "");
-  for (const Path& shelf : shelves) refuse_if_in_use(Shelf(shelf));
+  std::optional<Ledger> last;
+  for (const Path& shelf : shelves) {
+    const std::optional<Ledger> each = last_ledger_of(Shelf(shelf));
+    if (each && (!last || last->is_behind(*each))) last = each;
+  }
+  if (!last || !last->newest.is_checkpoint()) return;
+  const Mark mark{last->newest.lineage, last->epoch};
+  const auto has_any = [&](MarkKind kind) {
+    return std::ranges::any_of(shelves, [&](const Path& at) { return Shelf(at).has(kind, mark); });
+  };
+  const bool has_strays = has_any(MarkKind::kStrays);
+  if (!has_any(MarkKind::kEnded)) {
+    if (std::ranges::none_of(
+            shelves, [&](const Path& at) { return exists(at / name_of_ledger(last->epoch)); }))
+      return;
+    throw launch::LaunchError(fmt::format(
+        "the job had a signal or did not reach MPI_Finalize, so checkpoint {} stays in {}",
+        last->newest.number, folder.native()));
+  }
   if (const Path shared = variable("SLUICE_CHECKPOINT_SHARED"); !shared.empty()) {
-    Chore(shared, patience_for(1)).run([there = shared / folder.filename()] {
-      mark_as_finished(Shelf(there, Sync::kYes));
+    Chore(shared, patience_for(1)).run([there = shared / folder.filename(), mark] {
+      Shelf(there, Sync::kYes).put(MarkKind::kFinished, mark);
     });
   }
-  for (const Path& shelf : shelves) {
-    try {
-      for (const Ledger& each : Shelf(shelf).ledgers().readable)
-        Shelf(folder).remember_fresh_start(each.fresh_since);
-    } catch (const std::system_error&) {
-      // Another of us has just removed it.
-    }
-    Shelf(shelf).remove();
+  if (has_strays) {
+    Shelf(folder).put(MarkKind::kFinished, mark);
+    Shelf(folder).remember_fresh_start(last->fresh_since);
   }
+  for (const Path& shelf : shelves) Shelf(shelf).remove_finished(mark.lineage);
 }
 
 }  // namespace sluice::cli

@@ -17,6 +17,8 @@ namespace {
 // The ranks compare these with the checkpoint's, whether or not the job has a name.
 void describe_inputs(RunOptions& options) {
   constexpr std::size_t kMostWords = 16 * kKiB;  // each job carries them, and a variable is limited
+  std::error_code is_gone;
+  const std::filesystem::path here = std::filesystem::current_path(is_gone);
   std::vector<std::string> arguments;
   std::vector<std::string> variables;
   const auto add_variables = [&](const std::vector<std::string>& assignments) {
@@ -31,19 +33,23 @@ void describe_inputs(RunOptions& options) {
     arguments.insert(arguments.end(), application.command.begin() + 1, application.command.end());
     arguments.emplace_back(":");
     add_variables(application.environment);
-    std::string words = fmt::format("{}=", checkpoint::kWordsVariable);
+    std::string words =
+        fmt::format("{}={}{}", checkpoint::kWordsVariable, (here / application.directory).native(),
+                    checkpoint::kEndOfWord);
     for (const std::string& word : application.command) {
       if (words.size() + word.size() < kMostWords) (words += word) += checkpoint::kEndOfWord;
     }
     application.environment.push_back(words);
   }
-  std::error_code is_gone;
   const std::string& named = options.applications.front().directory;
-  const std::string folder = named.starts_with('/') ? "" : std::filesystem::current_path(is_gone);
+  const std::string folder = named.starts_with('/') ? "" : here;
+  timespec date{};
+  clock_gettime(CLOCK_REALTIME, &date);
   options.environment.push_back(fmt::format(
-      "{}={} {} {} {}", checkpoint::kInputsVariable, checkpoint::fingerprint_of_words(arguments),
+      "{}={} {} {} {} {}", checkpoint::kInputsVariable, checkpoint::fingerprint_of_words(arguments),
       checkpoint::fingerprint_of_words(variables), checkpoint::fingerprint_of_file(STDIN_FILENO),
-      folder.empty() ? 0 : checkpoint::fingerprint_of_text(folder)));
+      folder.empty() ? 0 : checkpoint::fingerprint_of_text(folder),
+      date.tv_sec * 1'000'000'000 + date.tv_nsec));
 }
 
 }  // namespace

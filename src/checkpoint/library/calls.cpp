@@ -41,8 +41,7 @@ int on_finalize(MPI_Comm, int, void*, void*) try {
 }
 
 void on_process_exit() {
-  if (getpid() == rank_process && !is_in_a_call)
-    trouble_of([] { checkpoints->mark_new_outputs(); });
+  if (getpid() == rank_process && !is_in_a_call) trouble_of([] { checkpoints->on_exit(); });
 }
 
 void start() {

@@ -100,7 +100,6 @@ bool Checkpoints::is_due() {
 
 void Checkpoints::vote() {
   catch_signals();
-  if (job_.inputs.may_have_new_outputs()) mark_new_outputs();
   const Duration step = pace_.begin_vote(os::now());
   if (const std::optional<Ballot> result = votes_.finish()) count(*result);
   if (is_due_) return;
@@ -386,7 +385,6 @@ void Checkpoints::end_commit() {
 
 // The next run may have none of these machines, so the newest checkpoint is shared too.
 void Checkpoints::on_finalize() {
-  mark_new_outputs();
   deadline_.stop_watching();
   if (job_.desk && job_.is_first_on_machine()) job_.desk->work = Desk::Work::kUnfinished;
   Ballot own = ballot();
@@ -418,6 +416,10 @@ bool Checkpoints::may_be_stopping_early() const {
                    (desk->sigusr2s != 0 && can_program_hear(SIGUSR2))));
 }
 
+bool Checkpoints::may_have_strays() const {
+  return (has_resumed_ || job_.ledger.fresh_since != 0) && job_.machines() > 1;
+}
+
 void Checkpoints::leave_end_to_launcher() const {
   Desk* const desk = job_.desk;
   if (!desk || !job_.is_first_on_machine()) return;
@@ -426,7 +428,7 @@ void Checkpoints::leave_end_to_launcher() const {
     folder_of(job_.settings.shared, job_.id)
         .native()
         .copy(desk->shared.data(), desk->shared.size() - 1);
-  desk->has_strays = (has_resumed_ || job_.ledger.fresh_since != 0) && job_.machines() > 1;
+  desk->has_strays = may_have_strays();
   desk->work = Desk::Work::kFinished;
 }
 
@@ -437,27 +439,23 @@ void Checkpoints::leave_end_to_user() const {
     if (job_.is_first_on_machine()) trouble_of([&] { job_.local.remove_finished(newest.lineage); });
     return;
   }
+  trouble_of([&] {  // without them, `sluice finished` refuses
+    if (!job_.is_first_on_machine()) return;
+    const Mark mark{newest.lineage, job_.ledger.epoch};
+    if (may_have_strays()) job_.local.put(MarkKind::kStrays, mark);
+    job_.local.put(MarkKind::kEnded, mark);
+  });
   team_.say(
       fmt::format("only `sluice run` can tell that a job has succeeded, so checkpoint {} stays; "
                   "once it has, run `sluice finished {}` on each of its machines",
                   newest.number, job_.local.path().parent_path().native()));
 }
 
-// Most programs write their result after their last commit, and a rerun must not take it for an
-// input that has changed.
-void Checkpoints::mark_new_outputs() {
-  if (!has_restored_ || !job_.ledger.newest.is_checkpoint()) return;
-  for (const std::uint64_t key : job_.inputs.find_new_outputs()) {
-    const Mark mark{job_.ledger.newest.lineage, key};
-    trouble_of([&] { job_.local.put(MarkKind::kOutput, mark); });
-    trouble_of([&] {
-      if (!sharing_) return;
-      Chore(job_.settings.shared, std::chrono::seconds(2))
-          .run([mark, there = sharing_->shelf().path()] {
-            Shelf(there).put(MarkKind::kOutput, mark);
-          });
-    });
-  }
+// The program may have been stopped as it wrote its result.
+void Checkpoints::on_exit() {
+  if (!job_.is_under_sluice_run && may_be_stopping_early())
+    job_.local.remove_marks(MarkKind::kEnded, [](const Mark&) { return true; });
+  job_.inputs.update_marks();
 }
 
 }  // namespace sluice::checkpoint

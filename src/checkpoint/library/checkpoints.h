@@ -17,7 +17,7 @@ class Checkpoints {
   void commit();
 
   void on_finalize();
-  void mark_new_outputs();
+  void on_exit();
 
  private:
   // What the job has been told, as far as a commit has answered it.
@@ -46,6 +46,7 @@ class Checkpoints {
   void sweep();
   void end_commit();
   bool may_be_stopping_early() const;
+  bool may_have_strays() const;
   void leave_end_to_launcher() const;
   void leave_end_to_user() const;
 

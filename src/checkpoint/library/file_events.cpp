@@ -1,5 +1,6 @@
 #include "checkpoint/library/file_events.h"
 
+#include <poll.h>
 #include <sys/inotify.h>
 
 #include <algorithm>
@@ -35,8 +36,13 @@ std::vector<std::uint64_t> FileEvents::watched() const {
   return keys;
 }
 
+bool FileEvents::wait() const {
+  pollfd queue{.fd = queue_.number(), .events = POLLIN};
+  return TEMP_FAILURE_RETRY(poll(&queue, 1, -1)) > 0 && queue_.is_intact();
+}
+
 bool FileEvents::catch_up() {
-  if (keys_.empty()) return false;
+  if (queue_.number() < 0) return false;
   has_missed_some_ |= !queue_.is_intact();
   bool has_writes = false;
   std::array<char, 4096> buffer{};

@@ -16,6 +16,8 @@ class FileEvents {
   void stop_watching(std::uint64_t key);
   std::vector<std::uint64_t> watched() const;
 
+  // For an event. False if none can come. It may be called beside the others.
+  bool wait() const;
   // Takes in what has happened, and returns whether any file was written.
   bool catch_up();
   // The same, for reads that were not the program's.

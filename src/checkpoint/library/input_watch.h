@@ -6,62 +6,59 @@
 // stays an input.
 #pragma once
 
+#include <functional>
+#include <mutex>
 #include <optional>
 #include <set>
 
 #include "checkpoint/library/identity.h"
-#include "checkpoint/store/files.h"
+#include "checkpoint/library/named_files.h"
 
 namespace sluice::checkpoint {
 
-struct NamedFile {
-  struct State {
-    bool exists = false;
-    std::uint64_t size = 0;
-    std::int64_t date = 0;
-
-    bool operator==(const State&) const = default;
-  };
-
-  std::string name;  // of its Input
-  Path path;
-  bool is_program = false;
-  bool is_input = false;               // and so never an output
-  bool is_watched_by_another = false;  // rank of this machine
-  std::optional<State> state;  // as the program was loaded; none if its server has not answered
-};
-
+// It must not be destroyed once it has a marker, since a thread then uses it.
 class InputWatch {
  public:
+  // Notes beside the checkpoints that the file with this key has become an output, or is none.
+  using Marker = std::function<void(std::uint64_t key, bool is_output)>;
+
   // It is collective.
-  InputWatch(const Team& team, const Identity& identity, bool is_under_sluice_run, NodeId machine);
+  InputWatch(const Team& team, const Identity& identity, bool is_under_sluice_run, NodeId machine,
+             bool is_resuming_in_a_restart);
 
   // As this run found them.
   const Inputs& present() const { return present_; }
   // For the next checkpoint. It is collective, and looks at the files again.
   const Inputs& record();
   // For a job that resumes, so that each rerun is compared with the run that started from nothing.
-  void go_on_from(Inputs recorded);
-  // These are not collective. The first is quick, and may miss some.
-  bool may_have_new_outputs();
-  // The keys of the files that have become outputs since the last look.
-  std::vector<std::uint64_t> find_new_outputs();
+  void go_on_from(Inputs recorded) { record_ = std::move(recorded); }
+
+  // Most programs write their result after their last commit, and may be killed as they do. A rerun
+  // must not take that for an input which has changed.
+  void keep_marks_with(Marker marker);
+  void update_marks();
 
  private:
   void share_watches(NodeId machine);
   void agree_on_outputs();
   void agree_on_inputs();
-  std::vector<std::uint64_t> fingerprints() const;
+  std::vector<std::uint64_t> find_changed(const std::vector<NamedFile*>& files);
+  // Of the files that nobody watches, it looks at this rank's share.
+  std::vector<std::uint64_t> find_outputs(Group group);
+  void follow_events();
 
   const Team& team_;
-  std::vector<NamedFile> files_;  // that are not known to be outputs
-  std::set<std::uint64_t> outputs_;
-  std::vector<std::uint64_t> untold_outputs_;
-  bool has_recorded_ = false;
   Inputs present_;
   Inputs record_;
-};
+  Group group_;
+  bool has_recorded_ = false;
 
-std::uint64_t key_of(const std::string& name_of_input);
+  std::mutex mutex_;              // for the rest, and the events
+  std::vector<NamedFile> files_;  // that are not known to be outputs
+  std::set<std::uint64_t> outputs_;
+  std::set<std::uint64_t> marked_;
+  Marker marker_;
+  bool is_server_silent_ = false;
+};
 
 }  // namespace sluice::checkpoint

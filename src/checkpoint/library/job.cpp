@@ -36,6 +36,10 @@ Desk* own_desk() {
   return is_unclaimed && variable("SLUICE_LIBRARY") != "system" ? nullptr : inherited_desk;
 }
 
+bool has_noted_a_commit(const Desk* desk) {
+  return desk && desk->ledger().value_or(Ledger{}).newest.is_checkpoint();
+}
+
 // Whether a run of this job has left a checkpoint there, or one of format 1 may have.
 bool has_checkpoint_of(std::uint64_t job, const Path& folder) {
   std::vector<Path> shelves = shelves_beside(folder / "");
@@ -71,7 +75,7 @@ Job::Job(const Team& team)
       id(agree_on_job()),
       seat{.number = team.broadcast(draw_number())},
       local(open_own_shelf()),
-      inputs(team, identity, is_under_sluice_run, machine()) {}
+      inputs(team, identity, is_under_sluice_run, machine(), team.any(has_noted_a_commit(desk))) {}
 
 Layout Job::find_layout() const {
   struct Member {

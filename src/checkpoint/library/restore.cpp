@@ -79,8 +79,10 @@ class Restore {
                  .run = evidence_.run,
                  .fresh_since = choice.discards_all ? epoch : choice.fresh_since,
                  .job = job_.identity.job,
-                 .batch_job = evidence_.batch_job},
+                 .batch_job = evidence_.batch_job,
+                 .follows_a_launch = choice.follows_a_launch},
                 choice);
+    keep_marks_of_outputs();
     remove_older_checkpoints();
     choose_holders(job_);
     // Pieces in the wrong place are second copies until then, but may take the room for new ones.
@@ -239,6 +241,9 @@ class Restore {
       ledgers.push_back({.epoch = each.epoch, .newest = each});
   }
 
+  Shelf jobs_folder() const { return Shelf(job_.local.path().parent_path()); }
+  Mark launch_mark() const { return {evidence_.batch_job.id, evidence_.batch_job.turn}; }
+
   void gather_marks() {
     Marks own;
     trouble_of([&] {  // it has been told with the ledgers
@@ -251,8 +256,10 @@ class Restore {
     });
     on_each_shelf([&](const Shelf& shelf) { own.read(shelf); });
     team_.do_together([&] {
-      if (job_.is_first_on_machine()) own.read(Shelf(job_.local.path().parent_path()));
+      if (job_.is_first_on_machine()) own.read(jobs_folder());
     });
+    evidence_.has_launch_mark = team_.any(job_.is_first_on_machine() &&
+                                          jobs_folder().has(MarkKind::kLaunch, launch_mark()));
     outputs_ = team_.gather(own.outputs);
     for (const Mark& each : team_.gather(own.fresh_starts))
       evidence_.fresh_since = std::max(evidence_.fresh_since, each.number);
@@ -376,7 +383,11 @@ class Restore {
           stamp.number));
     }
     const std::vector<std::string> outputs = outputs_among(recorded);
-    const std::vector<std::string> changed = differences(recorded, present);
+    Inputs compared = present;
+    for (Input& each : compared) {  // a spare has its own copy of a file, with its own date
+      if (!choice.is_earlier_runs && each.digest == Input::kUnread) each.digest = Input::kOutput;
+    }
+    const std::vector<std::string> changed = differences(recorded, compared);
     if (stamp == evidence_.insists_on) recorded = present;
     for (Input& each : recorded) {
       if (std::ranges::count(outputs, each.name) != 0) each.digest = Input::kOutput;
@@ -490,11 +501,33 @@ class Restore {
     team_.do_together([&] {
       job_.publish(ledger);
       if (!job_.is_first_on_machine()) return;
+      if (evidence_.wants_fresh_start && evidence_.batch_job.id != 0) {
+        jobs_folder().remove_marks(MarkKind::kLaunch,
+                                   [&](const Mark& at) { return at != launch_mark(); });
+        jobs_folder().put(MarkKind::kLaunch, launch_mark());
+      }
       job_.local.remove_marks(MarkKind::kLeft,
                               [&](const Mark& at) { return at.number == ledger.run; });
     });
     use_shared_folder([&] { sharing_->begin_epoch(ledger, choice); });
     if (sharing_) sharing_->find_whole_ones();
+  }
+
+  void keep_marks_of_outputs() const {
+    std::vector<Path> places{job_.local.path()};
+    if (sharing_) places.push_back(sharing_->shelf().path());
+    job_.inputs.keep_marks_with([places, lineage = job_.ledger.newest.lineage](std::uint64_t key,
+                                                                               bool is_output) {
+      for (const Path& place : places) {
+        trouble_of([&] {
+          Chore(place, std::chrono::seconds(2)).run([place, is_output, mark = Mark{lineage, key}] {
+            if (is_output) return Shelf(place).put(MarkKind::kOutput, mark);
+            Shelf(place).remove_marks(MarkKind::kOutput,
+                                      [&](const Mark& at) { return at == mark; });
+          });
+        });
+      }
+    });
   }
 
   void remove_older_checkpoints() const {

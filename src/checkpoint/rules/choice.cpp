@@ -147,6 +147,17 @@ void choose_for_rerun(const Evidence& evidence, Choice& choice) {
         "input, resume it with SLUICE_CHECKPOINT_FRESH=0",
         choice.candidates.front().number);
   }
+  // The script begins again with its first launch, which may differ in what we cannot see.
+  if (evidence.wants_fresh_start && choice.refusal.empty() &&
+      std::ranges::count(choice.candidates, evidence.insists_on) == 0 &&
+      std::ranges::any_of(ledgers, &Ledger::follows_a_launch)) {
+    choice.contested = choice.candidates.front();
+    choice.refusal = fmt::format(
+        "this batch job wrote checkpoint {} before its requeue, but not in its first run of this "
+        "command; give each run its own SLUICE_CHECKPOINT_NAME",
+        choice.contested.number);
+    return;
+  }
   const std::uint64_t last_epoch = highest(ledgers).epoch;
   choice.may_miss_newer |= std::ranges::count(evidence.local, last_epoch, &Ledger::epoch) == 0;
   const auto is_elsewhere_too = [&](const Ledger& each) {
@@ -184,6 +195,12 @@ Choice choose(const Evidence& evidence) {
         each.number >= last_epoch_of(each.lineage, all))
       choice.finished.push_back(each.lineage);
   }
+  const auto is_of_this_turn = [&](const Ledger& each) {
+    return evidence.batch_job.id != 0 && each.batch_job == evidence.batch_job;
+  };
+  choice.follows_a_launch =
+      ours ? ours->follows_a_launch
+           : evidence.has_launch_mark || std::ranges::any_of(all, is_of_this_turn);
   ours ? choose_for_restart(evidence, ours->newest, choice) : choose_for_rerun(evidence, choice);
   if (!choice.candidates.empty() || choice.left_behind.is_checkpoint() || !choice.refusal.empty())
     return choice;

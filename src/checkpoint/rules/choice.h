@@ -30,6 +30,7 @@ struct Evidence {
   bool wants_to_resume = false;    // or to go on from them
   Stamp insists_on;                // or on this one, whatever its input was
   BatchJob batch_job;
+  bool has_launch_mark = false;  // of an earlier fresh start in this turn of the batch job
   std::vector<Memory> memories;
   std::vector<Ledger> local;
   std::vector<Ledger> left;  // on machines that were drained, while their job went on
@@ -52,6 +53,7 @@ struct Choice {
   // that was asked for and can be done, and is otherwise in nobody's way.
   Stamp left_behind;
   Stamp contested;  // the refusal is about this one, and the user may insist on it
+  bool follows_a_launch = false;
   bool discards_all = false;
   std::vector<std::uint64_t> finished;  // lineages
   std::uint64_t highest_epoch = 0;

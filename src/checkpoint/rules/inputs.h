@@ -10,9 +10,11 @@ namespace sluice::checkpoint {
 
 struct Input {
   static constexpr std::uint64_t kOutput = 0;  // the job has changed this file itself
+  static constexpr std::uint64_t kUnread = 1;  // it is too large
 
   std::string name;  // as the user is told, such as "the arguments" or "the file a.sgy"
   std::uint64_t digest = kOutput;
+  std::uint64_t dated = 0;  // of a large file's size, date and samples
 
   bool operator==(const Input&) const = default;
 };

@@ -48,6 +48,7 @@ struct Ledger {
   std::uint64_t fresh_since = 0;  // the user has discarded all epochs below this one
   std::uint64_t job = 0;          // 0 in format 1
   BatchJob batch_job;
+  bool follows_a_launch = false;  // its script had run the same command before, in that turn
 
   bool is_behind(const Ledger& other) const {
     return epoch != other.epoch ? epoch < other.epoch : newest < other.newest;

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "checkpoint/store/checksum.h"
 
@@ -14,26 +15,39 @@ namespace {
 constexpr std::uint64_t kSamples = 64;
 constexpr std::uint64_t kBlockBytes = 64 * kKiB;
 
-std::uint64_t fingerprint_of(int file, const struct stat& status, std::uint64_t largest_to_read) {
+// A part of the file, or else samples. What cannot be read is known by its date.
+std::uint64_t fingerprint_of(int file, const struct stat& status,
+                             std::optional<std::uint64_t> part) {
   if (!S_ISREG(status.st_mode)) return kNoFile;
   const std::uint64_t size = status.st_size;
-  const bool is_sampled = size > std::max(largest_to_read, kSamples * kBlockBytes);
-  const std::uint64_t blocks = is_sampled ? kSamples : (size + kBlockBytes - 1) / kBlockBytes;
-  const std::uint64_t stride = is_sampled ? (size - kBlockBytes) / (kSamples - 1) : kBlockBytes;
+  const std::uint64_t start = part.value_or(0) * kPartBytes;
+  const std::uint64_t end = part ? std::min(size, start + kPartBytes) : size;
+  const std::uint64_t stride =
+      part ? kBlockBytes : (std::max(size, kPartBytes) - kBlockBytes) / (kSamples - 1);
   Checksum checksum;
   std::vector<std::byte> block(kBlockBytes);
-  bool is_read = !is_sampled;
-  for (std::uint64_t at = 0; at < blocks; ++at) {
-    const ssize_t got = TEMP_FAILURE_RETRY(pread(file, block.data(), block.size(), at * stride));
-    if (got < 0) {
-      is_read = false;
-      break;
-    }
-    checksum.add(std::span(block).first(got));
+  ssize_t got = 0;
+  for (std::uint64_t at = start; at < end && got >= 0; at += stride) {
+    got = TEMP_FAILURE_RETRY(pread(file, block.data(), block.size(), at));
+    if (got > 0) checksum.add(std::span(block).first(got));
   }
-  const timespec date = is_read ? timespec{} : status.st_mtim;
+  const timespec date = part && got >= 0 ? timespec{} : status.st_mtim;
   return fingerprint_of_text(
-      fmt::format("{} {} {} {}", checksum.digest()[0], size, date.tv_sec, date.tv_nsec));
+      fmt::format("{} {} {} {} {}", checksum.digest()[0], size, start, date.tv_sec, date.tv_nsec));
+}
+
+std::optional<std::uint64_t> only_part(const struct stat& status) {
+  return parts_of(status.st_size) == 1 ? std::optional<std::uint64_t>(0) : std::nullopt;
+}
+
+// Opening a pipe or a device could disturb its user.
+template <class ChoosePart>
+std::uint64_t fingerprint_of(const Path& path, ChoosePart choose_part) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return kNoFile;
+  const os::FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+  fstat(file.get(), &status);  // NFS renews what it knows of a file as that is opened
+  return fingerprint_of(file.get(), status, choose_part(status));
 }
 
 }  // namespace
@@ -48,18 +62,19 @@ std::uint64_t fingerprint_of_words(std::span<const std::string> words) {
   return fingerprint_of_text(text);
 }
 
-std::uint64_t fingerprint_of_file(int file, std::uint64_t largest_to_read) {
-  struct stat status {};
-  return fstat(file, &status) == 0 ? fingerprint_of(file, status, largest_to_read) : kNoFile;
+std::uint64_t fingerprint_of_part(const Path& path, std::uint64_t part) {
+  return fingerprint_of(path, [&](const struct stat&) { return part; });
 }
 
-// Opening a pipe or a device could disturb its user.
-std::uint64_t fingerprint_of_file(const Path& path, std::uint64_t largest_to_read) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return kNoFile;
-  const os::FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
-  fstat(file.get(), &status);  // NFS renews what it knows of a file as that is opened
-  return fingerprint_of(file.get(), status, largest_to_read);
+std::uint64_t dated_fingerprint(const Path& path) {
+  return fingerprint_of(path, [](const struct stat&) { return std::nullopt; });
 }
+
+std::uint64_t fingerprint_of_file(int file) {
+  struct stat status {};
+  return fstat(file, &status) == 0 ? fingerprint_of(file, status, only_part(status)) : kNoFile;
+}
+
+std::uint64_t fingerprint_of_file(const Path& path) { return fingerprint_of(path, only_part); }
 
 }  // namespace sluice::checkpoint

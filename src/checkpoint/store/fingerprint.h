@@ -9,22 +9,29 @@
 
 namespace sluice::checkpoint {
 
-// `sluice run` sets these. The first is the fingerprints of the arguments, of --env, of the
-// standard input and of the working directory. The second has
-// the words of the rank's command, which a wrapper may hide from the program.
+// `sluice run` sets these. The first has the fingerprints of the arguments, of --env, of the
+// standard input and of the working directory, and then the date in ns. The second has the folder
+// and the words of the rank's command, which a wrapper may hide from the program.
 inline constexpr const char* kInputsVariable = "SLUICE_LAUNCH_INPUTS";
 inline constexpr const char* kWordsVariable = "SLUICE_LAUNCH_WORDS";
 inline constexpr char kEndOfWord = '\x1f';
 
 inline constexpr std::uint64_t kNoFile = 1;
-// Reading a larger one could take as long as the job. Its date and 4 MiB of samples stand for it.
-inline constexpr std::uint64_t kLargestFileToRead = 64 * kMiB;
+inline constexpr std::uint64_t kPartBytes = 64 * kMiB;
+
+inline std::uint64_t parts_of(std::uint64_t size) {
+  return size == 0 ? 1 : (size - 1) / kPartBytes + 1;
+}
 
 std::uint64_t fingerprint_of_text(std::string_view text);
 std::uint64_t fingerprint_of_words(std::span<const std::string> words);
-// kNoFile for anything but a regular file. It leaves the descriptor's position alone.
-std::uint64_t fingerprint_of_file(int file, std::uint64_t largest_to_read = kLargestFileToRead);
-std::uint64_t fingerprint_of_file(const Path& path,
-                                  std::uint64_t largest_to_read = kLargestFileToRead);
+
+// These give kNoFile for anything but a regular file, and leave a descriptor's position alone.
+std::uint64_t fingerprint_of_part(const Path& path, std::uint64_t part);
+// Its size, its date and up to 4 MiB of samples.
+std::uint64_t dated_fingerprint(const Path& path);
+// That, or its only part.
+std::uint64_t fingerprint_of_file(int file);
+std::uint64_t fingerprint_of_file(const Path& path);
 
 }  // namespace sluice::checkpoint

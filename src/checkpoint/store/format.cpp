@@ -139,7 +139,8 @@ std::string encode(const Ledger& ledger) {
   Writer writer(kLedger, ledger.job == 0 ? 1 : 2);
   writer << ledger.epoch << ledger.newest << ledger.ranks << ledger.attempt << ledger.cost.count()
          << ledger.run << ledger.fresh_since;
-  if (ledger.job != 0) writer << ledger.job << ledger.batch_job.id << ledger.batch_job.turn;
+  if (ledger.job != 0)
+    writer << ledger.job << ledger.batch_job.id << ledger.batch_job.turn << ledger.follows_a_launch;
   return writer.seal();
 }
 
@@ -152,7 +153,7 @@ std::string encode(const Manifest& manifest) {
            << entry.target;
   }
   if (!manifest.inputs.empty()) writer << manifest.inputs.size();
-  for (const Input& input : manifest.inputs) writer << input.name << input.digest;
+  for (const Input& input : manifest.inputs) writer << input.name << input.digest << input.dated;
   return writer.seal();
 }
 
@@ -169,6 +170,7 @@ Ledger decode_ledger(std::string_view record) {
   if (reader.version() >= 2) {
     ledger.job = reader.number(UINT64_MAX);
     ledger.batch_job = {reader.number(UINT64_MAX), reader.number(UINT64_MAX)};
+    ledger.follows_a_launch = reader.number(1) != 0;
     require(ledger.job != 0, "it names no job");
   }
   reader.end();
@@ -188,7 +190,8 @@ Manifest decode_manifest(std::string_view record) {
   }
   if (reader.version() >= 2) {
     for (std::uint64_t left = reader.number(); left > 0; --left)
-      manifest.inputs.push_back({reader.text(), reader.number(UINT64_MAX)});
+      manifest.inputs.push_back(
+          {reader.text(), reader.number(UINT64_MAX), reader.number(UINT64_MAX)});
     require(!manifest.inputs.empty(), "it names no input");
   }
   reader.end();

@@ -5,14 +5,14 @@
 // number has 64 bits, with the low byte first; a text is its length and its bytes.
 //
 //   ledger-EPOCH                   kind 1: epoch, stamp, ranks, attempt, cost in ns, run,
-//                                  fresh since, [job, batch job's id and turn]
+//                                  fresh since, [job, batch job's id and turn, follows]
 //   KIND-LINEAGE-NUMBER            an empty mark; see MarkKind in shelf.h
 //   NUMBER-EPOCH-LINEAGE/          a checkpoint; its stamp is epoch, number, lineage
 //     rank-R/                      the files as the program wrote them
 //     copy-R                       or their contents end to end, in the manifest's order
 //     rank-R.manifest              kind 2: stamp, rank, ranks, the contents' digest, a count, and
 //     copy-R.manifest              so many of kind, mode, size, path, target; [a count, and so many
-//                                  inputs, each a name and a digest]. It is written last.
+//                                  inputs, each a name and two digests]. It is written last.
 #pragma once
 
 #include <optional>

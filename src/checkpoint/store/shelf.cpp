@@ -19,7 +19,8 @@ constexpr std::string_view kUsedPrefix = "used-";
 constexpr std::string_view kMachinePrefix = "machine-";
 
 std::string_view word_for(MarkKind kind) {
-  return std::array{"finished", "left", "output", "fresh", "seat"}.at(static_cast<int>(kind));
+  return std::array{"finished", "left", "output", "fresh", "launch", "ended", "strays", "seat"}.at(
+      static_cast<int>(kind));
 }
 
 std::optional<Ledger> ledger_in(const Path& file) try {

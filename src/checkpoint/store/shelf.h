@@ -18,6 +18,9 @@ enum class MarkKind : std::uint8_t {
   kLeft,      // the run that went on after this machine was drained, and may have finished
   kOutput,    // the key of a file that the job changed after its last commit
   kFresh,     // of no lineage: the `fresh_since` of a job that has finished
+  kLaunch,    // a batch job's id and turn, in which it has started this job afresh
+  kEnded,     // the epoch in which, under another launcher, all ranks got to the end unsignalled
+  kStrays,    // the same epoch, if hosts that it did not have may have checkpoints too
   kSeat,      // of no lineage: drawn by the attempt that has this shelf
 };
 

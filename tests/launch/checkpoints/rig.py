@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 
 import processes
 from harness import SECRET, LaunchTest, wait_until
@@ -90,8 +91,10 @@ class SaverTest(LaunchTest):
         )
 
     def need_bindfs(self):
-        if os.geteuid() != 0 or not shutil.which("bindfs") or not os.path.exists("/dev/fuse"):
+        probe = "mkdir probe && unshare -m sh -c 'bindfs probe probe && umount probe'"
+        if os.geteuid() != 0 or subprocess.call(probe, shell=True, cwd=self.directory) != 0:
             self.skipTest("it needs root and bindfs")
+        (self.directory / "probe").rmdir()
 
     def leave_checkpoint(self, step=3, **keywords):
         run = self.saver(LEAVE_AT=step, **keywords)

@@ -153,9 +153,26 @@ class OtherLaunchers(SaverTest):
                 self.assertEqual(self.steps("resumed"), [resumed])
             folder = () if "name" in job else (re.search(r"sluice finished (\S+)`", run.err)[1],)
             self.assert_succeeds(self.finish(hosts, *folder, **job))
-            self.assertEqual(os.listdir(self.directory / "local"), [])
+            self.assertEqual(self.stored("machine-*"), [])
             self.assert_finishes(self.hydra(hosts, **job, EVERY=99, fresh=""), [0])
-            self.assertEqual(os.listdir(self.directory / "local"), [])
+            self.assertEqual(self.stored("machine-*"), [])
+
+    def test_a_job_that_has_stopped_on_a_signal_has_not_finished(self):
+        run = self.hydra("a,b", name="survey", UNTIL="never", HANDLES=1)
+        self.wait_for("running")
+        processes.send_signal(list(self.ranks().values()), signal.SIGUSR1)
+        self.assertEqual(run.code, 0)
+        self.assert_refused(self.start_command(SLUICE, "finished", "survey"), "had a signal")
+        self.assertEqual(len(self.stored("*/*/*.manifest")), 8)
+
+    def test_a_copy_on_a_host_of_an_earlier_run_is_finished_too(self):
+        self.assertEqual(self.hydra("a,b", name="survey", LEAVE_AT=3).code, 3)
+        shelf = self.stored("machine-1")[0]
+        shelf.rename(self.directory / "away")
+        self.assert_finishes(self.hydra("a,b", name="survey"), [3])
+        self.assert_succeeds(self.finish("a,b", name="survey"))
+        (self.directory / "away").rename(shelf)
+        self.assert_finishes(self.hydra("a,b", name="survey"), [0])
 
     def test_a_running_job_has_not_finished(self):
         run = self.hydra("a,b", name="survey", UNTIL="stop", EVERY=3)

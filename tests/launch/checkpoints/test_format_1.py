@@ -35,7 +35,8 @@ class FormatOne(SaverTest):
             (self.directory / job / folder).rename(self.directory / folder)
         for each in JOBS:
             shutil.rmtree(self.directory / each)
-        shutil.copy(SAVER, self.directory / "saver")
+        if not (self.directory / "saver").exists():
+            shutil.copy(SAVER, self.directory / "saver")
 
     def rerun(self, job, **more):
         command, variables = JOBS[job]

@@ -22,6 +22,7 @@ class ShellTest(SaverTest):
     def begin_anew(self):
         for folder in "local", "far":
             shutil.rmtree(self.directory / folder, ignore_errors=True)
+        (self.directory / "saver").unlink(missing_ok=True)  # a look at /proc can keep it busy
         shutil.copy(SAVER, self.directory / "saver")
         (self.directory / "wrapper").write_text("#!/bin/sh\nexec ./saver\n")
         (self.directory / "wrapper").chmod(0o755)
@@ -134,6 +135,10 @@ class Files(ShellTest):
                 (f"{RUN} ./saver --model=one", "the file one"),
                 (f"{RUN} ./saver in=two,one", "the file one"),
                 (f"{RUN} ./wrapper one", "the file one"),
+                (
+                    f"{RUN} sh -c 'mkdir -p d; cd d; ln -sf ../record; exec ../saver' one",
+                    "the file one",
+                ),
                 (f"{RUN} -n 1 ./saver : -n 1 ./saver one".replace("-n 2 ", ""), "the file one"),
                 (f"{RUN} ./saver < one", "the standard input"),
                 (f"{RUN} sh -c 'exec ./saver < one'", "the program's standard input"),
@@ -154,13 +159,31 @@ class Files(ShellTest):
 
     def test_another_program_or_wrapper_and_a_missing_file_are_refused(self):
         for step, what in (
-            ("echo >> saver", "the program"),
+            ("cp saver new; echo >> new; mv new saver", "the program"),
             ("echo >> wrapper", "the wrapper"),
             ("rm one", "the file one"),
         ):
             self.begin_anew()
             self.leave(f"{RUN} ./wrapper one", name="survey")
             self.assert_differs(self.shell(f"{step}; {RUN} ./wrapper one", name="survey"), what)
+
+    def test_in_a_long_list_of_files_each_input_is_compared_and_the_output_is_not(self):
+        self.begin_anew()
+        for number in range(2000):
+            (self.directory / f"{number}.sgy").write_text("shot")
+        line, job = f"{RUN} ./saver *.sgy two", {"name": "survey", "WRITES": "two end"}
+        self.leave(line, **job)
+        self.leave(line, 4, **{**job, "WRITES": "998.sgy step"})
+        self.change("999.sgy")
+        self.assert_differs(self.shell(line, **job), "the file 999.sgy")
+
+    def test_a_large_file_is_read_whole_by_the_ranks_together(self):
+        self.begin_anew()
+        os.truncate(self.directory / "one", 200 << 20)
+        self.leave(f"{RUN} ./saver one", name="survey")
+        self.leave(f"touch one; {RUN} ./saver one", 4, name="survey")
+        self.change("one", at=(130 << 20) + 12345)
+        self.assert_differs(self.shell(f"{RUN} ./saver one", name="survey"), "the file one")
 
     def test_a_huge_file_is_known_by_its_date_and_by_samples(self):
         for change in lambda: self.change("one"), (self.directory / "one").touch:
@@ -206,6 +229,27 @@ class Files(ShellTest):
             self.assertEqual(len(self.steps("committed")), 2)
             self.assert_differs(self.shell(f"{RUN} ./saver one", name="survey"), "the file one")
 
+    def test_nor_is_one_that_is_written_again_with_the_same_bytes(self):
+        self.begin_anew()
+        run = self.commit_once(f"{RUN} ./saver one")
+        (self.directory / "one").write_text("")
+        wait_until(lambda: len(self.stored("*/output-*")) == 2, "the marks")
+        (self.directory / "one").write_text("one")
+        wait_until(lambda: not self.stored("*/output-*"), "them to go")
+        self.end(run, signal.SIGTERM)
+        self.change("one")
+        self.assert_differs(self.shell(f"{RUN} ./saver one", name="survey"), "the file one")
+
+    def test_nor_is_one_that_only_a_wrapper_has_read(self):
+        self.begin_anew()
+        os.utime(self.directory / "one", (0, 1))
+        run = self.commit_once(line := f"{RUN} sh -c 'sleep 0.1; cat $0; exec ./saver' one")
+        if (self.directory / "one").stat().st_atime == 0:
+            self.skipTest("this file system does not note reads")
+        (self.directory / "one").write_text("other")
+        self.end(run, signal.SIGTERM)
+        self.assert_differs(self.shell(line, name="survey"), "the file one")
+
     def test_nor_is_one_that_is_edited_on_another_host(self):
         """The job sees its folder through bindfs, and so gets no event of the edit."""
         self.need_bindfs()
@@ -222,7 +266,7 @@ class Files(ShellTest):
     def test_an_output_that_is_written_between_the_last_commit_and_a_crash_is_no_input(self):
         self.begin_anew()
         run = self.commit_once(f"{RUN} ./saver two", WRITES="two commit")
-        wait_until(lambda: self.stored("*/output-*"), "the next vote")
+        wait_until(lambda: self.stored("*/output-*"), "its mark")
         self.end(run, signal.SIGKILL)
         (last,) = self.steps("committed")
         run = self.shell(f"{RUN} ./saver two", name="survey", STEPS=last)
@@ -255,6 +299,15 @@ class Requeues(SaverTest):
                 self.leave_checkpoint(step, **script, **more)
                 self.assertEqual(self.steps("resumed"), [resumed])
                 shutil.rmtree(self.directory / "local")
+
+    def test_a_requeued_loop_does_not_give_a_later_rounds_checkpoint_to_the_first(self):
+        script = {"fresh": 1, "SLURM_JOB_ID": 7}
+        self.assert_finishes(self.saver(SHOT=1, **script), [0])
+        self.leave_checkpoint(SHOT=2, **script)
+        run = self.saver(SHOT=1, SLURM_RESTART_COUNT=1, **script)
+        self.assert_restore_fails(run, "not in its first run of this command")
+        override = re.search(r"RESUME=(\S+)", run.err)[1]
+        self.assert_finishes(self.saver(SHOT=2, resume=override, **script), [3])
 
     def test_a_requeued_job_with_other_input_is_refused(self):
         script = {"fresh": 1, "name": "survey", "SLURM_JOB_ID": 7}

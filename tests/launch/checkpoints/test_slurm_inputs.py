@@ -1,7 +1,5 @@
 """Checkpoints under srun, which is no ancestor of its tasks."""
 
-import os
-
 import slurm
 from checkpoints.rig import SAVER, SaverTest
 from job_test import SLUICE
@@ -22,4 +20,4 @@ class UnderSrun(SaverTest, slurm.SlurmTest):
         self.assert_restore_fails(self.script(line), "it differs in the standard input", ranks=2)
         (self.directory / "shot").write_text("one")
         self.assert_finishes(self.script(line), [3], ranks=2)
-        self.assertEqual(os.listdir(self.directory / "local"), [])
+        self.assertEqual(self.stored("machine-*"), [])
