@@ -5,6 +5,7 @@
 #include "launch/process/birthmark.h"
 #include "launch/process/file_limit.h"
 #include "launch/process/signals.h"
+#include "os/ancestors.h"
 #include "os/argument_list.h"
 #include "os/clock.h"
 #include "os/output_pipes.h"
@@ -25,7 +26,15 @@ struct Plan {
   rlimit file_limit;
   os::CpuSet cpus;
   bool shares_our_session;
+  bool ignores_hangup;
 };
+
+// It ends its allocation by SIGHUP to the terminal's processes, which we turn into SIGTERM.
+bool is_below_salloc() {
+  static const bool is_below =
+      std::getenv("SLURM_JOB_ID") && os::nearest_slurm_parent() == os::SlurmParent::kSalloc;
+  return is_below;
+}
 
 [[noreturn]] void become_rank(const Plan& plan, ExecError& error) {
   if (!plan.shares_our_session) setsid();
@@ -34,6 +43,7 @@ struct Plan {
   for (const int fd : plan.kept) fcntl(fd, F_SETFD, 0);
   setrlimit(RLIMIT_NOFILE, &plan.file_limit);
   plan.cpus.confine_calling_thread();
+  if (plan.ignores_hangup) std::signal(SIGHUP, SIG_IGN);
   leave_schedulers_signals_to_us();
   sigset_t none;
   sigemptyset(&none);
@@ -65,7 +75,8 @@ pid_t spawn_rank(const Program& program, const RankStreams& streams,
             .kept = inheritance.descriptors,
             .file_limit = original_file_limit(),
             .cpus = inheritance.cpus,
-            .shares_our_session = inheritance.shares_our_session};
+            .shares_our_session = inheritance.shares_our_session,
+            .ignores_hangup = inheritance.shares_our_session && is_below_salloc()};
   if (inheritance.handed_over) plan.kept.push_back(inheritance.handed_over.get());
 
   // Not vfork or posix_spawn, which wait for the exec. On a slow file server that can take longer

@@ -135,6 +135,12 @@ class Signals(Cluster):
         self.assertEqual((self.directory / "out").read_text(), "")
 
     def test_sallocs_hangup_leaves_the_grace(self):
+        self.cancel_job_in_sallocs_shell("")
+
+    def test_and_spares_a_rank_that_reads_the_terminal(self):
+        self.cancel_job_in_sallocs_shell("--local-nodes 2")
+
+    def cancel_job_in_sallocs_shell(self, options):
         keyboard, terminal = os.openpty()
         self.addCleanup(os.close, keyboard)
         self.addCleanup(os.close, terminal)
@@ -152,7 +158,7 @@ class Signals(Cluster):
             stdin=terminal,
             stderr=terminal,
         )
-        os.write(keyboard, f"{RUN} {SAVER} 2> err; echo $? > code; exit\n".encode())
+        os.write(keyboard, f"{RUN} {options} {SAVER} 2> err; echo $? > code; exit\n".encode())
         self.wait_for("running")
         network.run("scancel", "--partition=all")
         wait_until(lambda: not self.processes(), "the job to end")
