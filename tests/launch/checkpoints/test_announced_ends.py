@@ -108,12 +108,16 @@ class Limits(LastCommitTest):
         return {"SLURM_JOB_ID": "7", "PATH": f"{self.directory}:{os.environ['PATH']}"}
 
     def test_sluices_own_under_another_launcher(self):
-        variables = self.waiting(SLUICE_TIME_LIMIT=8, SLUICE_GRACE="1ms")
+        variables = self.waiting(SLUICE_TIME_LIMIT=8, SLUICE_GRACE=600)
+        began = time.monotonic()
         # SIGTERM cannot be what asks for the commit.
         run = self.start_command(
             *UNDER_HYDRA[:-1], "env", "--block-signal=TERM", SAVER, env=variables
         )
-        self.assertNotEqual(run.code, 0)
+        self.wait_for("committed")
+        self.assertGreater(time.monotonic() - began, 4, "it was not the limit that asked")
+        (self.directory / "stop").touch()
+        run.process.wait(60)
         wait_until(lambda: not self.processes(), "the job to end")
         self.assert_other_machines_resume()
 
