@@ -38,7 +38,13 @@ A seed draws up to seven drains, stops, shutdowns, cuts and losses, with or with
 
 Three planted bugs fail it: keepers that report nothing, that list no pieces, and spares that do not look.
 The guess was that `--join` would need nothing more than a front. [Its orders had to lapse](bugs/late-order-to-leave-takes-the-only-copy.md).
-SEEDS
+
+| Seeds | Result |
+|---|---|
+| 160,000 under `--join` | One [host that was back got no seat](bugs/returned-host-still-counts-as-leaving.md). Ten jobs [ran on after a stop](bugs/stop-is-confirmed-before-it-reaches-the-ranks.md) with machines that were started afresh. One failure was the check's own, which counted a draft that no ledger named |
+| 140,000 of those again, with the mends | None fails |
+| 900,000 with a front | One drain took the only copy: a commit had been cut short, and the drain had guarded only that one. It now also guards the newest that is whole |
+| 300,000 with a front, with that mend | None fails |
 
 It has no shared folder, no second job and no full disk, and the order of the stages follows the library by hand.
 

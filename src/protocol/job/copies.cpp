@@ -37,6 +37,13 @@ std::vector<int> CopyMap::count_copies(const Copies& wanted,
 
 bool CopyMap::can_do_without(const std::vector<KeeperId>& leavers,
                              const std::vector<bool>& stays) const {
+  // The latest commit may have been cut short, so that a restore would need the one before.
+  std::vector<bool> is_there = stays;
+  for (const KeeperId keeper : leavers) is_there.at(keeper) = true;
+  const auto whole = std::ranges::find_if(
+      checkpoints_, [&](const Copies& each) { return is_whole_on(each, is_there); });
+  if (whole != checkpoints_.end() && !is_whole_on(latest_, is_there) && !is_whole_on(*whole, stays))
+    return false;
   const std::vector<int> counts = count_copies(latest_, stays);
   const auto is_only_here = [&](RankId rank) { return rank < latest_.ranks && counts[rank] == 0; };
   return std::ranges::none_of(leavers, [&](KeeperId keeper) {

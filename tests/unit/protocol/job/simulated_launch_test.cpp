@@ -149,6 +149,13 @@ TEST(SimulatedJoin, AHolderThatIsBackFromAShutdownBeforeItsAttemptFailsGetsASeat
   EXPECT_EQ(Peers(Scenario::draw_with_copies(Mode::kJoin, 160'721)).run(), "");
 }
 
+TEST(CopyMap, KeepsTheCheckpointBeforeACommitThatWasCutShort) {
+  const Copies::Name older{1, 2, 1};
+  const CopyMap copies({{1, older, 2, {1}}, {2, older, 2, {0}}, {2, {2, 3, 1}, 2, {0}}});
+  EXPECT_FALSE(copies.can_do_without({0}, {false, true, true}));
+  EXPECT_TRUE(copies.can_do_without({1}, {true, false, true}));
+}
+
 TEST_P(SimulatedLaunch, BothHoldersOfAPieceCanBeDrainedAtAnyInterval) {
   for (const Duration loading : {seconds(0), seconds(8)}) {
     for (Duration gap{}; gap < loading + seconds(7); gap += Hosts::kStep) {
