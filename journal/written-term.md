@@ -17,9 +17,9 @@ One function, `term_of` in `orphan_sign.cpp`, says how long a job's ranks can ou
 
 If one host froze and all the others lost power, nobody was left to put up a sign. We had rejected a pulse for each machine, since one that is given its line again would wait for its own old pulse. It need not: while any machine of that job lives, it answers for the leases of all. So their files count only if none of them grows, and a job that succeeds removes those of its lost machines.
 
-We first let a machine pass over the file with its own number. By reading, that is wrong: the frozen machine's replacement would start at once, and its growing pulse would then release the others.
+We first let every machine wait for the file with its own number too, and took a join that is 35 s late for a small cost. It was not: [a rebooted host lost its job](bugs/rebooted-host-waits-for-itself-and-loses-the-job.md). Now a machine passes over that file, and the other machines wait for it. Its own new pulse would release them, so a pulse begins only with its machine's first attempt.
 
-**Cost.** A machine that shares no folder with the others, and finds its own old file after a reboot, joins 35 s late.
+A term bounds only the running attempt, and a job that woke later [restarted beside its rerun](bugs/woken-job-restarts-beside-its-rerun.md). A waiter removes the file when the term is over, and the holder takes that for notice.
 
 ## Under other launchers
 

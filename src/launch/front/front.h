@@ -43,6 +43,7 @@ class Front : private Controller::Port {
   Report report(const Outcome& outcome) const;
 
   std::optional<std::string> obstacle_to_restart() override {
+    if (auto why = sessions_.obstacle_to_restart()) return why;
     return streams_->obstacle_to_restart();
   }
   std::optional<std::string> obstacle_to_drain(const std::vector<KeeperId>& named) override;

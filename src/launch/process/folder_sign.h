@@ -22,11 +22,20 @@
 
 namespace sluice::launch {
 
+// What a holder's thread finds out, for the processes that it answers for.
+struct PulseNews {
+  std::atomic<Time> beat_at{};
+  // It stood still for its whole term, and a later job has removed its file and so has begun.
+  std::atomic<bool> is_outwaited = false;
+};
+
 class FolderSign {
  public:
   // In place of the job's id, for a machine of a `--join` with restarts. While one of those lives
-  // it answers for the leases of all, so their files count only if none of them grows.
-  static std::string id_of_peer(const std::string& job_id);
+  // it answers for the leases of all, so their files count only if none of them grows. A machine
+  // does not wait for the file with its own number, which may be all that its own disk has after a
+  // reboot: the others wait for that one. Give no number if there are no others.
+  static std::string id_of_peer(const std::string& job_id, std::optional<int> machine);
 
   // `task` is a word that tells the jobs of a sweep apart.
   FolderSign(std::string path, const std::string& job_id, std::string task, Duration term)
@@ -39,7 +48,7 @@ class FolderSign {
 
   // A thread does the work, so that a hung file system holds these up for only a moment.
   // A reader on this host need not wait for the term once all of a roll call have ended.
-  void put_up(const std::string& roll_call = "");
+  void put_up(const std::string& roll_call = "", PulseNews* news = nullptr);
   void take_down();
   void remove_files_of_peers() const;  // once their job has succeeded
   // This one blocks. It removes the files of dead holders. That of another task counts only until

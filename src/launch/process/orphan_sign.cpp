@@ -73,8 +73,9 @@ std::string task_of(const RunOptions& options) {
 }
 
 std::string id_in_pulse(const RunOptions& options) {
-  return options.join && options.restarts > 0 ? FolderSign::id_of_peer(options.job_id)
-                                              : options.job_id;
+  if (!options.join || options.restarts == 0) return options.job_id;
+  return FolderSign::id_of_peer(
+      options.job_id, options.keepers() > 1 ? std::optional(options.join->self) : std::nullopt);
 }
 
 // As /proc/PID/fd shows it.
@@ -133,10 +134,11 @@ OrphanSign::OrphanSign(const RunOptions& options)
 }
 
 // Each machine of a `--join` has a pulse, which need stand only for its own ranks.
-void OrphanSign::start_pulse() {
+void OrphanSign::start_pulse(PulseNews& news) {
   const bool can_tell_ranks = is_joining_ && Birthmark::can_be_put_on();
-  pulse_.put_up(can_tell_ranks ? write_roll_call(std::array{getpid()}, birthmark_of_ranks().limit())
-                               : "");
+  pulse_.put_up(
+      can_tell_ranks ? write_roll_call(std::array{getpid()}, birthmark_of_ranks().limit()) : "",
+      &news);
 }
 
 void OrphanSign::put_up() {

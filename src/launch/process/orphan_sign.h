@@ -34,7 +34,7 @@ class OrphanSign {
   void put_up();
   void take_down();
   // For a front's sweeper, and for the keepers that it answers for; see FolderSign.
-  void start_pulse();
+  void start_pulse(PulseNews& news);
   // For an agent under another launcher, which answers only for these processes of its own host.
   void start_pulse_for(std::span<const pid_t> processes) {
     pulse_.put_up(write_roll_call(processes));

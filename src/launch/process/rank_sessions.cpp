@@ -20,6 +20,7 @@
 #include "os/process_state.h"
 #include "os/resource_limits.h"
 #include "os/run_queue.h"
+#include "protocol/job/lease.h"
 #include "redirect/tether.h"
 
 namespace sluice::launch {
@@ -69,6 +70,7 @@ RankSessions::RankSessions(const RunOptions& options, const std::string& name, b
     : groups_(options.job.shape.ranks),
       lease_ends_(options.keepers()),
       keeps_pulse_(keeps_pulse),
+      is_peer_(options.join && options.restarts > 0),
       orphan_sign_(options) {
   const Duration grace = options.grace;
   birthmark_of_ranks();
@@ -88,7 +90,12 @@ void RankSessions::become_sweeper(int lifeline, int name, Duration grace) {
   dup2(lifeline, STDIN_FILENO);
   close(STDOUT_FILENO);
   os::close_from(dup2(name, STDERR_FILENO) < 0 ? STDERR_FILENO : STDERR_FILENO + 1);
-  if (keeps_pulse_) orphan_sign_.start_pulse();
+  // A peer's pulse vouches for the others' leases, so it begins only with its first attempt.
+  bool is_pulse_due = keeps_pulse_ && !is_peer_;
+  while (keeps_pulse_ && !is_pulse_due &&
+         !os::wait_for_input(STDIN_FILENO, os::now() + 5 * kLookEvery))
+    is_pulse_due = deadline_[0].load() != kNever;
+  if (is_pulse_due) orphan_sign_.start_pulse(pulse_news_[0]);
   Time swept_for = kNever;
   while (!os::wait_for_input(STDIN_FILENO, os::now() + std::chrono::seconds(1))) {
     const Time now = os::now();
@@ -114,6 +121,20 @@ void RankSessions::become_sweeper(int lifeline, int name, Duration grace) {
   orphan_sign_.stop_pulse();
   orphan_sign_.take_down();
   _exit(0);
+}
+
+// If we have all just woken, the pulse's thread has yet to look. It may also be dead or hung, so we
+// wait only once for each beat.
+std::optional<std::string> RankSessions::obstacle_to_restart() {
+  const PulseNews& news = pulse_news_[0];
+  const Time beat = news.beat_at;
+  if (os::now() - beat > lease_term({}) && std::exchange(last_awaited_beat_, beat) != beat) {
+    for (const Time limit = os::now() + kPulseInterval;
+         news.beat_at.load() == beat && os::now() < limit;)
+      std::this_thread::sleep_for(kLookEvery);
+  }
+  if (!news.is_outwaited) return std::nullopt;
+  return "it stood still for so long that the same command has been started in its place";
 }
 
 bool RankSessions::answers_for_other_hosts() const {

@@ -59,6 +59,8 @@ class RankSessions {
   bool has_sweeper_had_sigterm() const;
   // A shutdown may reach it last. This blocks.
   void await_sweepers_sigterm(Duration at_most = std::chrono::milliseconds(500)) const;
+  // Before a restart: why not, if a rerun has taken this job for dead. It may block for a second.
+  std::optional<std::string> obstacle_to_restart();
   // Last of all, when no rank is left here.
   void dismiss_sweeper(bool has_succeeded = false) const;
 
@@ -78,6 +80,9 @@ class RankSessions {
   SharedArray<std::atomic<Time>> deadline_{1};
   SharedArray<std::atomic<Time>> lease_ends_;  // by keeper
   const bool keeps_pulse_;
+  const bool is_peer_;  // a machine of a `--join` with restarts
+  SharedArray<PulseNews> pulse_news_{1};
+  Time last_awaited_beat_{};
   OrphanSign orphan_sign_;
   os::FileDescriptor lifeline_;
   os::FileDescriptor fuses_pipe_;

@@ -57,3 +57,40 @@ class LongTerms(ssh_hosts.SshTest):
         self.freeze_host_0_and_lose_the_rest()
         new = self.start_command(*self.network.on(1), SLUICE, "run", "-n", 1, *PROGRAM)
         self.assert_outwaits(new, rank)
+
+    def wake_beside_the_rerun(self, start):
+        old = start()
+        wait_until(lambda: all(run.lines("ready") for run in old), "the ranks")
+        time.sleep(2)  # for the pulses and the fuses
+        frozen = list(self.processes())
+        processes.send_signal(frozen, signal.SIGSTOP)
+        new = self.start("-n", 1, *PROGRAM)
+        processes.wait_until(lambda: new.out or new.process.poll(), 150, "the rerun")
+        processes.send_signal(frozen, signal.SIGCONT)
+        wait_until(lambda: all(run.process.poll() for run in old)
+                   or any(len(run.lines("ready")) > 1 for run in old), "the old job's next step")
+        self.assertEqual([len(run.lines("ready")) for run in old], [1] * len(old), "both jobs run")
+        self.assertIn("has been started in its place", "".join(run.err for run in old))
+
+    def test_a_job_that_has_been_outwaited_does_not_restart_over_ssh(self):
+        self.wake_beside_the_rerun(lambda: [self.over_ssh(0, "--restarts", 1)])
+
+    def test_nor_under_join(self):
+        self.wake_beside_the_rerun(lambda: self.start_nodes(2, "-n", 2, "--restarts", 1, *PROGRAM))
+
+    def test_a_rebooted_machine_does_not_wait_for_the_file_on_its_own_disk(self):
+        def start(host):
+            (self.directory / str(host)).mkdir(exist_ok=True)
+            return self.start_node(host, 2, 7000, "-n", 2, "--restarts", 1, subject(), "until",
+                                   "../stop", host=network.address(0),
+                                   under=(*self.network.on(host), "env", "-C", str(host)))
+
+        runs = [start(host) for host in range(2)]
+        runs[1].wait_ready(1)
+        [pulse] = wait_until(lambda: list(self.directory.glob("1/.sluice-fronts-*/*")), "the pulse")
+        processes.send_signal(self.freeze(1), signal.SIGKILL)
+        pulse.rename(pulse.with_name("another-boot." + pulse.name.partition(".")[2]))
+        (self.directory / "stop").touch()
+        runs[1] = start(1)
+        self.assertEqual([run.process.wait(120) for run in runs], [0, 0], runs[0].err)
+        self.assertNotIn("the start waits", runs[1].err)
