@@ -22,11 +22,13 @@ The tree is now always made, in the same run of the compiler as the listing. Bef
 |---|---|
 | refuse a copy for every procedure that `mpifort` has not compiled | it would refuse `a + 1` for BLAS, netCDF and HDF5; only thought through. A C function that starts a request stays unseen, and the manual says so |
 | name procedures without their modules | no lookup can fail, but one `init` would stand in the way of all; only thought through |
-| count scalar expressions like arrays | every `f(t + h, ...)` through a dummy procedure would meet any halo exchange with as many arguments. So behind a pointer or a binding they meet only procedures that can take a scalar |
+| count scalar expressions like arrays | every `f(t + h, ...)` through a dummy procedure would meet any halo exchange with as many arguments. So behind a pointer or a binding they meet only procedures that can take a scalar of their type |
 | leave copies on the heap to the library | [it lost data](bugs/fortran-send-of-a-heap-copy-is-lost.md) |
 
 **Wrong guesses.** We took every procedure pointer to be declared in the listing; one of a `BLOCK` is not. A program's own `free` made the compiler's `free` of each copy a suspect, until the two were told apart by their numbers.
 And the check of polymorphic arguments had always run one line late, on the previous line's calls, which showed only when it began to look at the line itself.
+The worst guess was that 14 programs and a sweep of traps would show the false alarms. A tester found four in ten minutes, in modern Fortran without MPI, and that gfortran often crashes when it prints its tree.
+gfortran's own tests are the better measure, as LLVM's test suite has them: of 3,416 that run or have directives, 27 were newly refused at first. Six still are: one that gfortran 12 gets wrong, four that take `LOC` of a copy, and one that passes a row for a polymorphic array. json-fortran and its 59 tests build too.
 
 **The sweep.** `tests/languages/unit_sweep.py` crosses kinds of unit with traps, and has routes from an argument to its request. Each refused program must be right with a plain array. It found the undeclared pointer,
 `TRANSFER` to an array, strings as results, and pointers that are handed on or belong to a host.

@@ -6,7 +6,7 @@ import itertools
 import subprocess
 
 import unit_sweep
-from program_units import NAMES, ROUTES, TRAPS, UNITS
+from program_units import NAMES, ROUTES, TRAPS, UNITS, Trap, Unit, module, routine
 from test_across_sources import DISCARDED, SourcesTest
 from test_fortran import OURS
 
@@ -58,6 +58,88 @@ integer row(2), field(2, 2), request
 call descend(row, field, 1000)
 call MPI_Irecv(row, 2, MPI_INTEGER, 0, 0, MPI_COMM_SELF, request, i)
 call MPI_Barrier(MPI_COMM_SELF, i)
+end
+"""
+
+
+HARMLESS = """module work
+use mpi
+type node
+type(node), pointer :: next
+real, allocatable :: values(:)
+end type
+type(node), pointer :: head
+contains
+subroutine push(new)
+type(node), pointer :: new
+head => new
+end
+subroutine post(values)
+real values(*)
+call MPI_Irecv(values, 8, MPI_REAL, 0, 0, MPI_COMM_SELF, j, i)
+end
+integer function same(k)
+integer, value :: k
+same = k
+end
+function bytes(values)
+integer values(:)
+character bytes(4 * size(values))
+bytes = transfer(values, bytes)
+end
+subroutine link(first, next)
+type(node), pointer :: first, next
+first%next => next
+head => first
+end
+subroutine adopt(other)
+type(node) other
+if (associated(head)) call link(head, other%next)
+end
+subroutine tell(log, text)
+character(*) text
+external log
+call log(text)
+end
+subroutine step(f, g, t, y)
+real y(2)
+external g
+y(1) = f(t / 2)
+call g(y + 1, t + 1, y)
+call tell(g, achar(int(t)) // 'x')
+end
+end
+use work
+integer got(2)
+call adopt(node(null()))
+k = 1
+!$omp flush acq_rel
+!$acc wait
+!$ k = k * 1
+if (k == 1) then
+goto 10
+10 end if
+got = transfer(bytes([k, same(ishftc(k, 1))]), got)
+print '(a, *(1x, i0))', 'got', got
+call MPI_Init(i)
+call MPI_Finalize(i)
+end
+"""
+CELLS = """use mpi
+type cell
+integer value
+end type
+type(cell) :: cells(2, 2) = reshape([cell(1), cell(-1), cell(2), cell(-1)], [2, 2])
+integer got(2)
+call MPI_Init(i)
+call show(cells(1, :))
+call MPI_Finalize(i)
+print '(a, *(1x, i0))', 'got', got
+contains
+subroutine show(row)
+class(cell){}
+{}
+end
 end
 """
 
@@ -119,12 +201,40 @@ class ProgramUnits(SourcesTest):
             verdict, output = unit_sweep.outcome(unit, TRAPS[trap], buffer)
             self.assertEqual(verdict, "right", output)
 
+    def test_harmless_lookalikes_and_what_gfortran_cannot_print_are_built(self):
+        self.assert_right(HARMLESS, options=["-fopenmp", "-fopenacc", "-foffload=disable"])
+
+    def test_a_source_whose_tree_needs_a_copy_is_still_checked(self):
+        text = self.sender("whole + 0, 100", then="if (i == 0) then\ngoto 10\n10 end if")
+        self.assert_refused("copy that gfortran discards", text)
+
+    def test_a_scalar_expression_is_refused_behind_a_pointer(self):
+        text = self.sender("k + 1, 1", dummy="integer values", call="MPI_Send_init")
+        text = text.replace("call post(", "start => post\ncall start(")
+        self.assert_refused(
+            DISCARDED, text.replace("integer got", "procedure(post), pointer :: start\ninteger got")
+        )
+
+    def test_a_row_for_a_polymorphic_array_that_must_be_contiguous(self):
+        add = "call MPI_Allreduce(row(1)%value, got, 2, MPI_INTEGER, MPI_SUM, MPI_COMM_SELF, i)"
+        for dummy in " row(2)", " row(*)", ", contiguous :: row(:)":
+            with self.subTest(dummy):
+                self.assert_right_or_refused("pass a contiguous variable", CELLS.format(dummy, add))
+        self.assert_right(CELLS.format(" row(:)", "got = [row(1)%value, row(2)%value]"))
+
     def test_no_name_is_trusted(self):
         kinds = itertools.cycle(("sibling", "binding", "dummy procedure"))
         self.check(
             (name, UNITS[f"{kind} called {name}"], TRAPS["explicit shape"])
             for name, kind in zip(NAMES, kinds, strict=False)
         )
+
+    def test_no_name_is_trusted_if_its_caller_does_not_declare_it(self):
+        units = [
+            (name, Unit(routine(name) + "---\n" + module(), f"call {name}(@)", options=options))
+            for name, options in (("omp_post", ""), ("pow", "-fno-underscoring"))
+        ]
+        self.check((name, unit, Trap("real(8) d(8)", "points%y")) for name, unit in units)
 
     def test_an_address_is_followed_on_every_route(self):
         self.check((name, *route) for name, route in ROUTES.items())

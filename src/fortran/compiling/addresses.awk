@@ -24,8 +24,9 @@ function split_addresses(call, addresses,    text, inner, count, at, head) {
   gsub(/""|\(kind=[0-9]+\)| ?[{][^{}]*[}]/, "", text)
   while (gsub(/\[[^][]*\]/, "", text)) continue
   gsub(/->/, "@", text)
-  gsub(/ ([<>]=?|!=) /, " == ", text)
-  gsub(/ (<<|>>|\|) |\([^()]*[*&]( restrict| volatile)*\) |VIEW_CONVERT_EXPR<[^<>]*>|[A-Z_]+_EXPR /, "", text)
+  gsub(/ (u?[<>]=?|!=|<>) /, " == ", text)
+  gsub(/ (r?<<|r?>>|\|) /, " + ", text)
+  gsub(/\([^()]*[*&]( restrict| volatile)*\) |VIEW_CONVERT_EXPR<[^<>]*>|[A-Z_]+_EXPR /, "", text)
   while (match(text, /\([^()<>]*\)|<[^()<>]*>/)) {
     inner = substr(text, RSTART + 1, RLENGTH - 2)
     head = substr(text, 1, RSTART - 1)
@@ -130,9 +131,13 @@ function is_dummy(place) { return place ~ /^[1-9][0-9]*$/ }
 # A pointer stands for every target that it ever gets, wherever that statement lies. An address that is
 # stored elsewhere, as in a dummy argument, cannot be followed, and so counts as kept.
 function note_assignment(destination, address,    place, name, pointer) {
+  if (destination ~ /^[a-z]+_parm\.[0-9]/) return  # as for the unit of a WRITE
+  # SELECT RANK writes a polymorphic scalar's address back where it came from.
+  if (address ~ /^__tmp_.*_rank_0@_data$/ && destination ~ /_data\.data$/) return
+  if (sub(/^VIEW_CONVERT_EXPR<[^<>]*>\(/, "", destination)) sub(/\)/, "", destination)
   name = destination
   sub(/^\([^()]*(\([^()]*\))?[^()]*\) /, "", name)  # an asynchronous pointer has a cast even here
-  if (name ~ /^D\.[0-9]+$/ && address ~ /^&/) points_at[name] = substr(address, 2)
+  if (name ~ /^D\.[0-9]+$/ && address ~ /^&/ && !(name in stands_for)) points_at[name] = substr(address, 2)
   if (match(name, /^[A-Za-z_][A-Za-z0-9_$]*\.[0-9]+/) && substr(name, 1, RLENGTH) in holds_address) {
     pointer = substr(name, 1, RLENGTH)
     if (substr(name, RLENGTH + 1) ~ /^(\._data)?(\.data|\.base_addr)?$/ && pointer !~ /^atmp/) note_copies_held(pointer, address)
@@ -147,7 +152,7 @@ function note_assignment(destination, address,    place, name, pointer) {
     hand_on(place, "internal " procedure, "local " name)
   } else if ((pointer = shared_places_of(address_in(destination))) != "") {
     hand_on(place, "", substr(pointer, 2))
-  } else if (name !~ /^[a-z]+_parm\.[0-9]/) {  # as for the unit of a WRITE
+  } else {
     keep(place)
   }
 }

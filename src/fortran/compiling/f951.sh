@@ -44,18 +44,44 @@ parse() {
 
 wishes() { grep -qx -e "$1" "$work/wishes"; }
 
+# Writes the parse tree, and sets `parsed`.
+make_tree() {
+  { parse "$@" -fdump-fortran-original; echo $? >"$work/status"; } |
+    LC_ALL=C grep -aE -e "procedure name = |Formal |code:|ENTRY |ASSOCIATE |CALL |\[\(|symtree: |attributes: |Array spec:" \
+      -e "^ *PROCEDURE.* => |^ *\([a-z]" >"$work/tree"
+  [ $? -lt 2 ] && read -r parsed <"$work/status" || exit
+}
+
+# gfortran crashes when it prints some directives of OpenMP and OpenACC, or a label on END IF and the like.
+# The tree needs neither, so it is then made from a copy without them.
+make_tree_of_copy() {
+  source=$1 kept_input=$input copy=$work/plain/${1##*/}
+  shift
+  mkdir -p "$work/plain" || exit
+  { if [ "$source" = - ]; then cat "$input"; else cat -- "$source"; fi; } |
+    LC_ALL=C sed -E -e 's/^([[:space:]]*!|[c*])\$(omp|acc)/\1/I' \
+      -e 's/^([[:space:]]*[0-9]+[[:space:]]+)(end *(if|select|block|associate|critical))/\1continue;\2/I' >"$copy" || exit
+  if [ "$source" = - ]; then input=$copy copy=-; fi
+  set -- "$copy" "-I$(dirname -- "$source")" "$@"
+  make_tree "$@"
+  # An included file may have them too.
+  [ "$parsed" = 0 ] || make_tree "$@" -fno-openmp -fno-openmp-simd -fno-openacc
+  input=$kept_input
+}
+
 # Writes the complaints, the wishes, and the notes for the linker.
 # Some wrong calls crash the compiler, so the listing is read even if it has failed.
 examine() {
   : >"$work/listing" >"$work/wishes" || exit
-  { parse "$@" "-fdump-tree-original-uid-asmname-lineno=$work/listing" -fdump-fortran-original; echo $? >"$work/status"; } |
-    LC_ALL=C grep -aE -e "procedure name = |Formal namespace|code:|ENTRY |ASSOCIATE |CALL |\[\(|symtree: |attributes: " \
-      -e "^ *PROCEDURE.* => |^ *\([a-z]" >"$work/tree"
-  [ $? -lt 2 ] && read -r parsed <"$work/status" || exit
+  listing=-fdump-tree-original-uid-asmname-lineno=$work/listing
+  make_tree "$@" "$listing"
+  if [ "$parsed" != 0 ] && grep -q "internal compiler error" "$work/errors" && parse "$@" "$listing"; then
+    make_tree_of_copy "$@"
+  fi
   work=$work LC_ALL=C awk -v version="${version%%.*}" -v stays_in_line="$stays_in_line" -v has_failed="$parsed" \
     -f "$here/parse_tree.awk" -f "$here/inspect.awk" -f "$here/procedures.awk" -f "$here/values.awk" \
     -f "$here/pointers.awk" -f "$here/ranks.awk" -f "$here/options.awk" -f "$here/chains.awk" \
-    -f "$here/addresses.awk" -f "$here/associates.awk" -f "$here/pairs.awk" \
+    -f "$here/addresses.awk" -f "$here/strides.awk" -f "$here/pairs.awk" \
     "$here/calls.txt" - <"$work/listing" >"$work/complaints" || exit
 }
 

@@ -17,7 +17,7 @@ function split_arguments(call, arguments,    text) {
   sub(/\);$/, "", text)
   gsub(/"([^"\\]|\\.)*"/, "", text)
   gsub(/->/, ".", text)
-  gsub(/ [<>]+=? /, "?", text)
+  gsub(/ [ru]?[<>]+=? /, "?", text)
   while (gsub(/\([^()]*\)|\[[^][]*\]|<[^<>]*>|[{][^{}]*[}]/, " ", text)) continue
   if (text ~ /[][()<>{}]/) give_up("a call's arguments")
   gsub(/ /, "", text)

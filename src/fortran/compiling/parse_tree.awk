@@ -82,9 +82,11 @@ function note_attributes(name, line) {
   if (line ~ / EXTERNAL/ && line !~ / MODULE-PROC/) names_an_external[name] = 1
   if (line ~ / EXTERNAL/) is_external[name] = 1
   if (line ~ / MODULE-PROC/) names_a_module_procedure[name] = 1
+  if (line ~ /\(DERIVED.* (POINTER|ALLOC)-COMP/) has_indirect_parts[name] = 1
   if (line ~ / ALLOCATABLE/) names_an_allocatable[name] = 1
-  if (line ~ / PPC| EXTERNAL| DUMMY.*(SUBROUTINE|FUNCTION)|(MODULE|INTERNAL|DUMMY|EXTERNAL)-PROC/ &&
-      line !~ /USE-ASSOC\(omp_lib\)/) names_own_procedure[name] = 1
+  if (line ~ /\(PROCEDURE| PPC| EXTERNAL| SUBROUTINE| FUNCTION/ && line !~ / INTRINSIC|STATEMENT-PROC|USE-ASSOC\(omp_lib\)/) {
+    names_own_procedure[name] = 1
+  }
 }
 
 # A bound procedure is taken to lie in the module of its type. If it does not, no source has that name.
@@ -141,8 +143,16 @@ function read_parse_tree(    line, words, count, units, indents, is_interface, d
       count = split(line, words, " ")
       note_binding(words[count - 2], words[count], module)
       if (line !~ /DEFERRED/ && module == outermost) is_bound_here[words[count - 2], words[count]] = 1
+    } else if (line ~ /^ *Array spec:/) {
+      if (line ~ /AS_(EXPLICIT|ASSUMED_SIZE)/) has_fixed_layout[unit, symbol] = 1
+    } else if (line ~ /^ *Formal arglist:/) {
+      if ((count = split(line, words, " ") - 2) > formal_count[symbol]) formal_count[symbol] = count
     } else if (line ~ /^ *attributes: /) {
       if (line ~ /CONTIGUOUS|ALLOCATABLE/) is_contiguous_dummy[unit, symbol] = 1
+      if (line ~ /\(VARIABLE.* DUMMY/ && line !~ / (POINTER|ALLOCATABLE)/) {
+        takes_a_value[unit, symbol] = 1
+        if (line !~ / DIMENSION/) takes_a_scalar[unit, symbol] = 1
+      }
       if (line ~ /CONTIGUOUS/) is_declared_contiguous[unit, symbol] = 1
       if (line ~ /\(PROGRAM/ && symbol == "main") is_program_called_main = 1
       if (match(line, /USE-ASSOC\([^).]*/)) module = substr(line, RSTART + 10, RLENGTH - 10)
@@ -153,6 +163,7 @@ function read_parse_tree(    line, words, count, units, indents, is_interface, d
       note_attributes("%" words[2], line)
     } else if (line ~ /^[ 0-9]*ENTRY [a-z]/) {
       count = split(line, words, " ")
+      master_of[words[count]] = unit
       if (!is_interface[depth]) note_unit(words[count], depth > 1 ? outermost : "")
     } else {
       note_calls(line, unit)
