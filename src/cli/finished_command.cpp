@@ -57,9 +57,9 @@ void declare_finished(const std::vector<std::string>& arguments) {
     if (std::ranges::none_of(
             shelves, [&](const Path& at) { return exists(at / name_of_ledger(last->epoch)); }))
       return;
-    throw launch::LaunchError(fmt::format(
-        "the job had a signal or did not reach MPI_Finalize, so checkpoint {} stays in {}",
-        last->newest.number, folder.native()));
+    throw launch::LaunchError(
+        fmt::format("the job had a signal or did not succeed, so checkpoint {} stays in {}",
+                    last->newest.number, folder.native()));
   }
   if (const Path shared = variable("SLUICE_CHECKPOINT_SHARED"); !shared.empty()) {
     Chore(shared, patience_for(1)).run([there = shared / folder.filename(), mark] {

@@ -97,12 +97,12 @@ KeptDescriptor::~KeptDescriptor() {
   numbers().give_back(fd_);
 }
 
-void take_private_descriptor_table(std::vector<int> kept) {
+bool take_private_descriptor_table(std::vector<int> kept) {
   // Containers often forbid unshare(), and old kernels lack close_range(). valgrind reports that
   // this close_range() has succeeded and does nothing, and we would then close the program's files.
   const bool claims_success =
       unshare(CLONE_FILES) == 0 || syscall(kCloseRange, INT_MAX, INT_MAX, kCloseRangeUnshare) == 0;
-  if (!claims_success || shares_the_programs_table()) return;
+  if (!claims_success || shares_the_programs_table()) return false;
   std::ranges::sort(kept);
   int next = 0;
   for (const int fd : kept) {
@@ -110,6 +110,7 @@ void take_private_descriptor_table(std::vector<int> kept) {
     next = fd + 1;
   }
   close_from_to(next, INT_MAX);
+  return true;
 }
 
 FileDescriptor borrow_standard_error() {

@@ -38,8 +38,8 @@ class KeptDescriptor {
 };
 
 // Gives the calling thread a descriptor table of its own, which holds only these, under the same
-// numbers. Nothing that other threads close then affects it. Does nothing if the kernel refuses.
-void take_private_descriptor_table(std::vector<int> kept);
+// numbers. Nothing that other threads close then affects it. False if the kernel refuses.
+bool take_private_descriptor_table(std::vector<int> kept);
 // For such a thread: a way to write to what the program has as its standard error just now. It may
 // be empty. This needs no memory from the heap.
 FileDescriptor borrow_standard_error();

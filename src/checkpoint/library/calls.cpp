@@ -40,8 +40,8 @@ int on_finalize(MPI_Comm, int, void*, void*) try {
   return error.code;
 }
 
-void on_process_exit() {
-  if (getpid() == rank_process && !is_in_a_call) trouble_of([] { checkpoints->on_exit(); });
+void on_process_exit(int code, void*) {
+  if (getpid() == rank_process && !is_in_a_call) trouble_of([&] { checkpoints->on_exit(code); });
 }
 
 void start() {
@@ -51,7 +51,7 @@ void start() {
   check_mpi(MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, on_finalize, &key, nullptr));
   check_mpi(MPI_Comm_set_attr(MPI_COMM_SELF, key, nullptr));
   rank_process = getpid();
-  std::atexit(on_process_exit);
+  on_exit(on_process_exit, nullptr);
 }
 
 // There is one code, with the latest cause, so that failing for 30 hours takes no memory.

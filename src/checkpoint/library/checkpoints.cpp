@@ -433,7 +433,7 @@ void Checkpoints::leave_end_to_launcher() const {
 }
 
 // Any rank may yet exit with an error, which the others never learn.
-void Checkpoints::leave_end_to_user() const {
+void Checkpoints::leave_end_to_user() {
   const Stamp& newest = job_.ledger.newest;
   if (!newest.is_checkpoint()) {
     if (job_.is_first_on_machine()) trouble_of([&] { job_.local.remove_finished(newest.lineage); });
@@ -444,18 +444,25 @@ void Checkpoints::leave_end_to_user() const {
     const Mark mark{newest.lineage, job_.ledger.epoch};
     if (may_have_strays()) job_.local.put(MarkKind::kStrays, mark);
     job_.local.put(MarkKind::kEnded, mark);
+    if (sharing_ && team_.rank() == 0)
+      sharing_->reach([mark](const Shelf& there) { there.put(MarkKind::kEnded, mark); });
   });
+  check_mpi(MPI_Barrier(team_.comm()));  // a rank that fails takes them back
   team_.say(
       fmt::format("only `sluice run` can tell that a job has succeeded, so checkpoint {} stays; "
                   "once it has, run `sluice finished {}` on each of its machines",
                   newest.number, job_.local.path().parent_path().native()));
 }
 
-// The program may have been stopped as it wrote its result.
-void Checkpoints::on_exit() {
-  if (!job_.is_under_sluice_run && may_be_stopping_early())
-    job_.local.remove_marks(MarkKind::kEnded, [](const Mark&) { return true; });
+// The program may have been stopped as it wrote its result. Only a failure is certain.
+void Checkpoints::on_exit(int code) {
   job_.inputs.update_marks();
+  if (!has_restored_ || job_.is_under_sluice_run || (code == 0 && !may_be_stopping_early())) return;
+  const auto take_back = [epoch = job_.ledger.epoch](const Shelf& shelf) {
+    shelf.remove_marks(MarkKind::kEnded, [&](const Mark& each) { return each.number == epoch; });
+  };
+  take_back(job_.local);
+  if (sharing_ && job_.is_first_on_machine()) sharing_->reach(take_back);
 }
 
 }  // namespace sluice::checkpoint

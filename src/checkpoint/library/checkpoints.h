@@ -17,7 +17,7 @@ class Checkpoints {
   void commit();
 
   void on_finalize();
-  void on_exit();
+  void on_exit(int code);
 
  private:
   // What the job has been told, as far as a commit has answered it.
@@ -48,7 +48,7 @@ class Checkpoints {
   bool may_be_stopping_early() const;
   bool may_have_strays() const;
   void leave_end_to_launcher() const;
-  void leave_end_to_user() const;
+  void leave_end_to_user();
 
   Job job_;
   const Team& team_;

@@ -113,8 +113,11 @@ std::vector<std::uint64_t> InputWatch::find_changed(const std::vector<NamedFile*
     is_server_silent_ |= !now;
     if (!now || !file.state || now->is_same(*file.state)) continue;
     // A sync or a checkout may write the same bytes again.
-    if (now->exists && now->size == file.state->size && now->size <= kPartBytes &&
-        fingerprint_of_part(file.path, 0) == file.input.digest) {
+    bool is_same = false;
+    if (now->exists && now->size == file.state->size && now->size <= kPartBytes)
+      with_own_descriptors(
+          [&] { is_same = fingerprint_of_part(file.path, 0) == file.input.digest; });
+    if (is_same) {
       file.state = now;
     } else {
       keys.push_back(key_of(file.input.name));
@@ -170,7 +173,19 @@ void InputWatch::agree_on_inputs() {
   }
   const std::vector<std::uint64_t> all = team_.gather(own);
   const std::set<std::uint64_t> read(all.begin(), all.end());
-  for (NamedFile& file : files_) file.is_input = read.contains(key_of(file.input.name));
+  for (NamedFile& file : files_) file.is_input |= read.contains(key_of(file.input.name));
+  for (Input& each : record_) each.was_read |= read.contains(key_of(each.name));
+}
+
+// A run that resumes need not read its inputs again.
+void InputWatch::go_on_from(Inputs recorded) {
+  const std::scoped_lock lock(mutex_);
+  record_ = std::move(recorded);
+  std::set<std::string_view> read;
+  for (const Input& each : record_) {
+    if (each.was_read) read.insert(each.name);
+  }
+  for (NamedFile& file : files_) file.is_input |= read.contains(file.input.name);
 }
 
 const Inputs& InputWatch::record() {

@@ -31,7 +31,7 @@ class InputWatch {
   // For the next checkpoint. It is collective, and looks at the files again.
   const Inputs& record();
   // For a job that resumes, so that each rerun is compared with the run that started from nothing.
-  void go_on_from(Inputs recorded) { record_ = std::move(recorded); }
+  void go_on_from(Inputs recorded);
 
   // Most programs write their result after their last commit, and may be killed as they do. A rerun
   // must not take that for an input which has changed.

@@ -230,18 +230,21 @@ Group take_fingerprints(const Team& team, std::vector<NamedFile>& files, std::ui
     readers.emplace(each.file, each.group);
 
   std::vector<Reading> read;
-  for (std::size_t at = 0; at < files.size(); ++at) {
-    const auto found = readers.find(own[at].file);
-    if (found->second != group) continue;
-    found->second = 0;  // it may have a second name
-    const std::uint64_t size = files[at].state.value_or(NamedFile::State{}).size;
-    const std::uint64_t first = (place + at) % members;
-    Reading reading{own[at].file};
-    for (std::uint64_t part = first; is_read[at] && part < parts_of(size); part += members)
-      reading.parts += fingerprint_of_part(files[at].path, part);
-    if (first == 0 && size > kSmallFile) reading.dated = dated_fingerprint(files[at].path);
-    if (reading.parts != 0 || reading.dated != 0) read.push_back(reading);
-  }
+  const auto read_share = [&] {
+    for (std::size_t at = 0; at < files.size(); ++at) {
+      const auto found = readers.find(own[at].file);
+      if (found->second != group) continue;
+      found->second = 0;  // it may have a second name
+      const std::uint64_t size = files[at].state.value_or(NamedFile::State{}).size;
+      const std::uint64_t first = (place + at) % members;
+      Reading reading{own[at].file};
+      for (std::uint64_t part = first; is_read[at] && part < parts_of(size); part += members)
+        reading.parts += fingerprint_of_part(files[at].path, part);
+      if (first == 0 && size > kSmallFile) reading.dated = dated_fingerprint(files[at].path);
+      if (reading.parts != 0 || reading.dated != 0) read.push_back(reading);
+    }
+  };
+  if (!with_own_descriptors(read_share)) read_share();
   std::map<std::uint64_t, Reading> sums;
   for (const Reading& each : team.gather(read)) {
     sums[each.file].parts += each.parts;

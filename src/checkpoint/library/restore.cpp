@@ -34,6 +34,7 @@ std::string list_of(std::vector<std::string> names) {
 
 struct Marks {
   std::vector<Mark> finished;
+  std::vector<Mark> ended;
   std::vector<Mark> outputs;
   std::vector<Mark> fresh_starts;
   bool awaits_an_exit = false;
@@ -42,6 +43,7 @@ struct Marks {
     std::ranges::copy(shelf.marks(MarkKind::kFinished), std::back_inserter(finished));
     std::ranges::copy(shelf.marks(MarkKind::kOutput), std::back_inserter(outputs));
     std::ranges::copy(shelf.marks(MarkKind::kFresh), std::back_inserter(fresh_starts));
+    std::ranges::copy(shelf.marks(MarkKind::kEnded), std::back_inserter(ended));
     awaits_an_exit |= shelf.awaits_an_exit();
   }
 };
@@ -263,11 +265,13 @@ class Restore {
     outputs_ = team_.gather(own.outputs);
     for (const Mark& each : team_.gather(own.fresh_starts))
       evidence_.fresh_since = std::max(evidence_.fresh_since, each.number);
+    evidence_.ended = team_.gather(own.ended);
     evidence_.finished = team_.gather(own.finished);
     if (team_.any(own.awaits_an_exit))
       std::erase_if(evidence_.finished,
                     [](const Mark& at) { return at.number == kLastEpochOfFormat1; });
-    if (job_.identity.is_named && sharing_) evidence_.finished.clear();
+    if (job_.identity.is_named && sharing_ && !evidence_.wants_fresh_start)
+      evidence_.finished.clear();
   }
 
   void give_advice(const Choice& choice, const Stamp& newest) const {
@@ -388,7 +392,13 @@ class Restore {
       if (!choice.is_earlier_runs && each.digest == Input::kUnread) each.digest = Input::kOutput;
     }
     const std::vector<std::string> changed = differences(recorded, compared);
-    if (stamp == evidence_.insists_on) recorded = present;
+    if (stamp == evidence_.insists_on) {
+      std::set<std::string> read;
+      for (const Input& each : std::exchange(recorded, present)) {
+        if (each.was_read) read.insert(each.name);
+      }
+      for (Input& each : recorded) each.was_read = read.contains(each.name);
+    }
     for (Input& each : recorded) {
       if (std::ranges::count(outputs, each.name) != 0) each.digest = Input::kOutput;
     }

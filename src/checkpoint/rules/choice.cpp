@@ -147,18 +147,21 @@ void choose_for_rerun(const Evidence& evidence, Choice& choice) {
         "input, resume it with SLUICE_CHECKPOINT_FRESH=0",
         choice.candidates.front().number);
   }
-  // The script begins again with its first launch, which may differ in what we cannot see.
+  // The script's first launch may now be another one, and differ in what we cannot see.
+  const std::uint64_t last_epoch = highest(ledgers).epoch;
+  const bool has_ended =
+      has_finished(choice.candidates.front().lineage, last_epoch, evidence.ended);
   if (evidence.wants_fresh_start && choice.refusal.empty() &&
       std::ranges::count(choice.candidates, evidence.insists_on) == 0 &&
-      std::ranges::any_of(ledgers, &Ledger::follows_a_launch)) {
+      (has_ended || std::ranges::any_of(ledgers, &Ledger::follows_a_launch))) {
     choice.contested = choice.candidates.front();
     choice.refusal = fmt::format(
-        "this batch job wrote checkpoint {} before its requeue, but not in its first run of this "
-        "command; give each run its own SLUICE_CHECKPOINT_NAME",
-        choice.contested.number);
+        "this batch job wrote checkpoint {} before its requeue, but {}; give each run its own "
+        "SLUICE_CHECKPOINT_NAME",
+        choice.contested.number,
+        has_ended ? "that run may have finished" : "not in its first run of this command");
     return;
   }
-  const std::uint64_t last_epoch = highest(ledgers).epoch;
   choice.may_miss_newer |= std::ranges::count(evidence.local, last_epoch, &Ledger::epoch) == 0;
   const auto is_elsewhere_too = [&](const Ledger& each) {
     return std::ranges::count(evidence.left, each) < std::ranges::count(ledgers, each);

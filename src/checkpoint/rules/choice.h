@@ -36,6 +36,7 @@ struct Evidence {
   std::vector<Ledger> left;  // on machines that were drained, while their job went on
   std::vector<Ledger> shared;
   std::vector<Mark> finished;
+  std::vector<Mark> ended;           // under another launcher, and so may have finished
   std::uint64_t fresh_since = 0;     // of runs that have finished, and left no ledger
   bool shares_every_commit = false;  // as a job on one machine does
   bool has_damage = false;  // some ledger is unreadable, or is missing beside its checkpoints

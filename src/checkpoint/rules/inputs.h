@@ -15,6 +15,7 @@ struct Input {
   std::string name;  // as the user is told, such as "the arguments" or "the file a.sgy"
   std::uint64_t digest = kOutput;
   std::uint64_t dated = 0;  // of a large file's size, date and samples
+  bool was_read = false;    // by the job, which left it alone until its first commit
 
   bool operator==(const Input&) const = default;
 };

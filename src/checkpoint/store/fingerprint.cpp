@@ -5,15 +5,29 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <csignal>
 #include <optional>
 
 #include "checkpoint/store/checksum.h"
+#include "os/blocked_signals.h"
+#include "os/kept_descriptor.h"
+#include "os/thread.h"
 
 namespace sluice::checkpoint {
 namespace {
 
 constexpr std::uint64_t kSamples = 64;
 constexpr std::uint64_t kBlockBytes = 64 * kKiB;
+
+thread_local bool has_own_descriptors = false;
+
+// This kind of query also finds the locks of the process that asks.
+bool is_locked(int file) {
+  struct flock whole {
+    .l_type = F_WRLCK
+  };
+  return fcntl(file, F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK;
+}
 
 // A part of the file, or else samples. What cannot be read is known by its date.
 std::uint64_t fingerprint_of(int file, const struct stat& status,
@@ -45,9 +59,11 @@ template <class ChoosePart>
 std::uint64_t fingerprint_of(const Path& path, ChoosePart choose_part) {
   struct stat status {};
   if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return kNoFile;
-  const os::FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
+  os::FileDescriptor file(TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC)));
   fstat(file.get(), &status);  // NFS renews what it knows of a file as that is opened
-  return fingerprint_of(file.get(), status, choose_part(status));
+  const std::uint64_t fingerprint = fingerprint_of(file.get(), status, choose_part(status));
+  if (!has_own_descriptors && is_locked(file.get())) static_cast<void>(file.release());
+  return fingerprint;
 }
 
 }  // namespace
@@ -60,6 +76,24 @@ std::uint64_t fingerprint_of_words(std::span<const std::string> words) {
   std::string text;
   for (const std::string& word : words) (text += word) += '\0';
   return fingerprint_of_text(text);
+}
+
+bool with_own_descriptors(FunctionRef<void()> work) {
+  bool is_done = false;
+  os::Thread thread;
+  try {
+    const os::BlockedSignals blocked({SIGSEGV, SIGBUS});
+    thread = os::Thread([&] {
+      has_own_descriptors = os::take_private_descriptor_table({});
+      if (!has_own_descriptors) return;
+      work();
+      is_done = true;
+    });
+  } catch (const std::system_error&) {
+    // No thread can be had.
+  }
+  thread.join();
+  return is_done;
 }
 
 std::uint64_t fingerprint_of_part(const Path& path, std::uint64_t part) {

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "base/function_ref.h"
 #include "checkpoint/store/files.h"
 
 namespace sluice::checkpoint {
@@ -26,7 +27,13 @@ inline std::uint64_t parts_of(std::uint64_t size) {
 std::uint64_t fingerprint_of_text(std::string_view text);
 std::uint64_t fingerprint_of_words(std::span<const std::string> words);
 
+// Closing any descriptor of a file drops all the locks that the program has on it. So files are
+// read on a thread with descriptors of its own. False, with nothing done, if the kernel refuses
+// that.
+bool with_own_descriptors(FunctionRef<void()> work);
+
 // These give kNoFile for anything but a regular file, and leave a descriptor's position alone.
+// Outside with_own_descriptors(), a file that is locked stays open.
 std::uint64_t fingerprint_of_part(const Path& path, std::uint64_t part);
 // Its size, its date and up to 4 MiB of samples.
 std::uint64_t dated_fingerprint(const Path& path);

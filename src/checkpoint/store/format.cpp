@@ -153,7 +153,8 @@ std::string encode(const Manifest& manifest) {
            << entry.target;
   }
   if (!manifest.inputs.empty()) writer << manifest.inputs.size();
-  for (const Input& input : manifest.inputs) writer << input.name << input.digest << input.dated;
+  for (const Input& input : manifest.inputs)
+    writer << input.name << input.digest << input.dated << input.was_read;
   return writer.seal();
 }
 
@@ -190,8 +191,8 @@ Manifest decode_manifest(std::string_view record) {
   }
   if (reader.version() >= 2) {
     for (std::uint64_t left = reader.number(); left > 0; --left)
-      manifest.inputs.push_back(
-          {reader.text(), reader.number(UINT64_MAX), reader.number(UINT64_MAX)});
+      manifest.inputs.push_back({reader.text(), reader.number(UINT64_MAX),
+                                 reader.number(UINT64_MAX), reader.number(1) != 0});
     require(!manifest.inputs.empty(), "it names no input");
   }
   reader.end();

@@ -12,7 +12,8 @@
 //     copy-R                       or their contents end to end, in the manifest's order
 //     rank-R.manifest              kind 2: stamp, rank, ranks, the contents' digest, a count, and
 //     copy-R.manifest              so many of kind, mode, size, path, target; [a count, and so many
-//                                  inputs, each a name and two digests]. It is written last.
+//                                  inputs, each a name, two digests and a flag]. It is written
+//                                  last.
 #pragma once
 
 #include <optional>

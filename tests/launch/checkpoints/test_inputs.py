@@ -229,6 +229,20 @@ class Files(ShellTest):
             self.assertEqual(len(self.steps("committed")), 2)
             self.assert_differs(self.shell(f"{RUN} ./saver one", name="survey"), "the file one")
 
+    def test_nor_is_one_that_an_earlier_run_has_read(self):
+        self.begin_anew()
+        self.leave(f"{RUN} ./saver one", 2, name="survey", WRITES="one read")
+        run = self.commit_once(f"{RUN} ./saver one")
+        (self.directory / "one").write_text("other")
+        self.end(run, signal.SIGTERM)
+        self.assert_differs(self.shell(f"{RUN} ./saver one", name="survey"), "the file one")
+
+    def test_reading_a_file_leaves_the_programs_lock_on_it(self):
+        self.begin_anew()
+        run = self.commit_once(f"{RUN} ./saver one", WRITES="one locked")
+        self.end(run, signal.SIGTERM)
+        self.assertEqual((self.events("wrong"), len(self.steps("committed"))), ([], 2))
+
     def test_nor_is_one_that_is_written_again_with_the_same_bytes(self):
         self.begin_anew()
         run = self.commit_once(f"{RUN} ./saver one")
@@ -308,6 +322,21 @@ class Requeues(SaverTest):
         self.assert_restore_fails(run, "not in its first run of this command")
         override = re.search(r"RESUME=(\S+)", run.err)[1]
         self.assert_finishes(self.saver(SHOT=2, resume=override, **script), [3])
+
+    def test_a_requeued_loop_does_not_give_a_finished_rounds_checkpoint_to_the_next(self):
+        script = {"fresh": 1, "SLURM_JOB_ID": 7, "name": "survey", "shared": "far"}
+        self.assert_finishes(self.saver(**script), [0])
+        self.assert_finishes(self.saver(SLURM_RESTART_COUNT=1, **script), [0])
+
+        def hydra(turn, **more):
+            job = {**script, "SLURM_JOB_ID": 8, "SLURM_RESTART_COUNT": turn, **more}
+            return self.start_command(*HYDRA, "-n", 4, SAVER, env=self.variables(**job))
+
+        self.assertEqual(hydra(0, LEAVE_AT=3).code, 3)
+        self.assert_finishes(hydra(1), [3])
+        self.assert_restore_fails(hydra(2), "that run may have finished")
+        shutil.rmtree(self.directory / "local")
+        self.assert_restore_fails(hydra(3), "that run may have finished")
 
     def test_a_requeued_job_with_other_input_is_refused(self):
         script = {"fresh": 1, "name": "survey", "SLURM_JOB_ID": 7}

@@ -11,7 +11,8 @@
 //   HANDLES       it has its own handlers, and finishes after the commit that follows a signal
 //   WRITES        "FILE WHEN": rank 0 rewrites it at the start, in each step, once after a commit,
 //   or at the end; or it
-//                 keeps it open as a log, or for reading and writing; or it only reads it
+//                 keeps it open as a log, or for reading and writing; or it only reads it, or locks
+//                 it and writes in place
 //   FAULT_<n>     "PHASE CALLS FIRST COUNT WIPES": in attempt n, so many MPI calls into that
 //                 restore or commit, COUNT neighbouring machines die, perhaps with their disks
 //
@@ -204,6 +205,17 @@ bool is_due() {
   return due != 0;
 }
 
+void write_under_lock(const std::string& path) {
+  static const int file = open(path.c_str(), O_RDWR);
+  static const bool is_locked = lockf(file, F_LOCK, 0) == 0;
+  struct flock whole {
+    .l_type = F_WRLCK
+  };
+  expect(is_locked && fcntl(file, F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK, "lock");
+  static int calls = 0;
+  if (++calls > 1) expect(pwrite(file, &calls, 2, 0) == 2, "write");
+}
+
 void write_output(const std::string& now) {
   std::string file;
   std::string when;
@@ -212,6 +224,7 @@ void write_output(const std::string& now) {
   if (when == now)
     std::ofstream(file) << std::chrono::steady_clock::now().time_since_epoch().count();
   if (now == "start" && when == "read") std::ifstream(file).get();
+  if (when == "locked") write_under_lock(file);
   if (now == "start" && when == "log") open(file.c_str(), O_WRONLY | O_APPEND);
   if (now == "start" && when == "both") open(file.c_str(), O_RDWR);
 }

@@ -33,9 +33,9 @@ TEST(CheckpointFormat, VersionTwoStaysAsItIs) {
   ledger.batch_job = {10, 11};
   ledger.follows_a_launch = true;
   Manifest manifest = kManifest;
-  manifest.inputs = {{"the file a", 12, 13}, {"the file log", Input::kOutput}};
+  manifest.inputs = {{"the file a", 12, 13, true}, {"the file log", Input::kOutput}};
   EXPECT_EQ(digest_of(encode(ledger))[0], 7625552299248593429U);
-  EXPECT_EQ(digest_of(encode(manifest))[0], 2231988902396401316U);
+  EXPECT_EQ(digest_of(encode(manifest))[0], 5576333552871208819U);
   EXPECT_EQ(decode_ledger(encode(ledger)), ledger);
   EXPECT_EQ(decode_manifest(encode(manifest)), manifest);
   EXPECT_EQ(name_of("left", {10, 11}), "left-000000000000000a-b");
