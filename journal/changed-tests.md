@@ -871,5 +871,5 @@ A dead path is now only delay, so tests that demanded an error for one have chan
 | ID2 | Under another launcher, the copies were to go after the ranks' own exits. They must now stay, and go by `sluice finished` | **As strict,** by the second |
 | ID3 | A finished job's second run no longer gets `FRESH=0`, which now prints a line. The later format is 3 and not 2. The simulated losses follow the new rule for drafts | **As strict,** by the second |
 | CM1 | The unit test of leaving machines demands two copies on those that stay, and not one. A wait for 8 manifests takes 8 or more | **Stricter,** and as strict, by the first |
-| SL1 | `CopiesOfLongMessagesLeaveTheSendLimitToBlockingSends` demanded 9.1 MiB of copies under a limit of 8, which the brief forbids. Its replacement demands, for four sizes, that all copies fit and blocking sends get the rest | REVIEW_SL1 |
+| SL1 | `CopiesOfLongMessagesLeaveTheSendLimitToBlockingSends` demanded 9.1 MiB of copies under a limit of 8, which the brief forbids. Its replacement demands, for four sizes, that all copies fit and blocking sends get the rest | **Stricter** on the limit, by a third tester. Blocking sends are sure of only three quarters of it, as the new rule has it |
 | OU1 | In the release build an ordinary user runs the commands of `tests/launch`, but for `as_root.txt`. No limit or assertion has changed | REVIEW_OU1 |
