@@ -865,11 +865,11 @@ A dead path is now only delay, so tests that demanded an error for one have chan
 |---|---|---|
 | EC1 | Tests that demanded exit code 0 after a stop demand 143, which [the new rule](zero-means-finished.md) asks for. They are in `test_signals`, `test_wrapped_signals`, `test_misjudged`, `test_who_asked`, `test_ssh`, `test_own_lines`, `test_restarts`, `test_join_restarts`, `test_comings_and_goings`, `test_checkpoints`, `hosted.py` and three of Slurm's | An independent tester found seven of them **weaker,** since a job that fails on SIGTERM gives 143 too. Each now also demands "ended in good order", or no job-fatal line |
 | EC2 | Four tests took a code other than 0 as proof that a killed wrapper or filter was noticed. They now demand its line too | **As strict,** by that tester |
-| EC3 | The simulator of launches no longer excuses a 0 after a stop. It excuses a job that runs on after a granted stop if all its machines were started afresh since, and lets a requeued job seat a holder in a sound machine's place | **As strict** for the old scenarios, by a second tester: both excuses apply only to new ones |
+| EC3 | The simulator of launches no longer excuses a 0 after a stop. It lets a requeued job seat a holder in a sound machine's place. For a while it also excused a job that ran on after a granted stop, if one of its machines had been started afresh | The first is stricter, and the second applies only to new scenarios, by a second tester. A fourth found the excuse **weaker.** It is undone, and [the bug is open](bugs/stop-is-forgotten-by-a-keeper-that-was-away.md) |
 | OL2 | `> out 2>&1` is now refused with `--restarts`, and the seven tests of OL1 are back. Two fault tests get `--output-is-log` | **Stricter,** by the first tester |
 | ID1 | `a_name_stands_for_the_command` demanded that a named job with other arguments resume, which was the bug. `test_inputs.py` demands the refusal for eleven kinds of difference | **Stricter,** by the second |
 | ID2 | Under another launcher, the copies were to go after the ranks' own exits. They must now stay, and go by `sluice finished` | **As strict,** by the second |
 | ID3 | A finished job's second run no longer gets `FRESH=0`, which now prints a line. The later format is 3 and not 2. The simulated losses follow the new rule for drafts | **As strict,** by the second |
 | CM1 | The unit test of leaving machines demands two copies on those that stay, and not one. A wait for 8 manifests takes 8 or more | **Stricter,** and as strict, by the first |
 | SL1 | `CopiesOfLongMessagesLeaveTheSendLimitToBlockingSends` demanded 9.1 MiB of copies under a limit of 8, which the brief forbids. Its replacement demands, for four sizes, that all copies fit and blocking sends get the rest | **Stricter** on the limit, by a third tester. Blocking sends are sure of only three quarters of it, as the new rule has it |
-| OU1 | In the release build an ordinary user runs the commands of `tests/launch`, but for `as_root.txt`. No limit or assertion has changed | REVIEW_OU1 |
+| OU1 | In the release build an ordinary user runs the commands of `tests/launch`, but for `as_root.txt`. No limit or assertion has changed | **As strict,** by the fourth |

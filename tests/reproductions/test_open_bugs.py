@@ -227,3 +227,11 @@ class OpenBugs(unittest.TestCase):
     @open_bug("stacks-still-cut-system-calls-short", SHOWS)
     def test_stacks_still_cut_system_calls_short(self):
         self.reproduce()
+
+    @open_bug("stop-is-forgotten-by-a-keeper-that-was-away", SHOWS)
+    def test_stop_is_forgotten_by_a_keeper_that_was_away(self):
+        self.reproduce()
+
+    @open_bug("drain-beside-many-cuts-takes-the-only-copy", SHOWS)
+    def test_drain_beside_many_cuts_takes_the_only_copy(self):
+        self.reproduce()

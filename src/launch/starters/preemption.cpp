@@ -8,7 +8,6 @@
 #include "pmi/client.h"
 
 namespace sluice::launch {
-namespace {
 
 bool is_being_preempted() {
   const std::optional<int> own_job = pmi::number_in("SLURM_JOB_ID");
@@ -26,8 +25,6 @@ bool is_being_preempted() {
   }
   return false;
 }
-
-}  // namespace
 
 void count_preemption_as_loss(const RunOptions& options, Ending& ending, Console& console) {
   // Under --join, each machine would ask.

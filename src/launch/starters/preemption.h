@@ -6,6 +6,9 @@
 
 namespace sluice::launch {
 
+// Whether the job is in its GraceTime. This asks Slurm, and waits a few seconds at most.
+bool is_being_preempted();
+
 // If SIGTERM has ended the job, this asks Slurm, and waits a few seconds at most.
 void count_preemption_as_loss(const RunOptions& options, Ending& ending, Console& console);
 

@@ -12,6 +12,7 @@
 #include "launch/process/pipe.h"
 #include "launch/process/signals.h"
 #include "launch/process/surroundings.h"
+#include "launch/starters/preemption.h"
 #include "os/argument_list.h"
 #include "os/close_range.h"
 #include "os/exit_status.h"
@@ -92,6 +93,7 @@ void relay(pid_t job, int lifeline) {
   const pid_t srun = start_srun(input, output);
   output.writer = {};
   std::string line;
+  bool has_had_sigterm = false;
   std::array<pollfd, 2> watched{{{lifeline, POLLIN}, {output.reader.get(), POLLIN}}};
   while (poll(watched.data(), watched.size(), -1) > 0 && watched[0].revents == 0) {
     char next = 0;
@@ -101,8 +103,11 @@ void relay(pid_t job, int lifeline) {
       continue;
     }
     for (const int signal : kSignals) {  // a site's prolog may print other lines
-      if (line.ends_with(line_for(signal)))
-        kill(job, signal == SIGTERM ? relayed_sigterm() : relayed_user_signal(signal));
+      if (!line.ends_with(line_for(signal))) continue;
+      // A job without steps runs on through its GraceTime, at whose end Slurm requeues it.
+      if (signal == SIGTERM && !std::exchange(has_had_sigterm, true) && is_being_preempted())
+        continue;
+      kill(job, signal == SIGTERM ? relayed_sigterm() : relayed_user_signal(signal));
     }
     line.clear();
   }

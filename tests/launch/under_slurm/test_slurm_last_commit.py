@@ -180,6 +180,19 @@ class Requeueing(Cluster):
         self.end_all()
         self.assert_other_machines_resume()
 
+    def test_a_preempted_job_without_a_step_is_left_for_slurm_to_requeue(self):
+        network.run("scontrol", "update", "PartitionName=spot", "GraceTime=5")
+        self.addCleanup(network.run, "scontrol", "update", "PartitionName=spot", "GraceTime=300")
+        script = f"exec {SLUICE} run -n 4 --local-nodes 2 {SAVER}"
+        job = self.submit(script, "-p", "spot", "--exclusive", "--requeue")
+        self.wait_for("running")
+        wait_until(lambda: "sluice-signals" in network.run("squeue", "-s", "-o", "%j"), "its step")
+        time.sleep(1)  # for that step to listen
+        self.submit("true", "-N", 3, "--exclusive", env={"X": ""})
+        wait_until(lambda: self.state_of(job) in ("PD", ""), "the job to leave its nodes")
+        self.assertEqual(self.state_of(job), "PD", (self.directory / "out").read_text())
+        self.end_all()
+
     def test_a_cancelled_one_saves_and_is_not(self):
         job = self.submit(manuals_script(2))
         self.wait_for("running")

@@ -156,7 +156,6 @@ void Hosts::strike(const Fault& fault, KeeperId id) {
     for (Host& each : hosts_) each.has_signal_pending = each.has_keeper;
   }
   if (!is_awake(id) || !host.has_keeper) return;
-  if (kind == Kind::kStop) stop_asked_at_ = now_;
   if (kind == Kind::kDrain) host.drain_asked_at = std::min(host.drain_asked_at, now_);
   if (kind == Kind::kDrain || kind == Kind::kStop) {
     host.account.wish = {std::ssize(struck_),
@@ -424,10 +423,7 @@ void Hosts::do_work() {
     const bool has_saved = run_library(*attempt);
     if (attempt->stops.empty()) attempt->work_left -= kStep;
     if (!attempt->stops.empty() && has_saved) attempt->checkpoint_left -= kStep;
-    // Those who knew of it may have been started afresh.
-    const auto is_old = [this](KeeperId id) { return hosts_[id].keeper_since <= stop_asked_at_; };
-    if (attempt->stops.empty() && attempt->began > stop_granted_at_ &&
-        std::ranges::all_of(attempt->roster, is_old))
+    if (attempt->stops.empty() && attempt->began > stop_granted_at_)
       broken_ = "a job ran on after its stop had been granted";
     if (std::exchange(attempt->is_past_init, true)) continue;
     Time& first = working_since_ == kNever ? working_since_ : resumed_at_;

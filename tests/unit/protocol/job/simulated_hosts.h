@@ -161,7 +161,6 @@ class Hosts {
   const Time started_at_ = now_;
   Time first_began_{};
   Time ended_at_{};
-  Time stop_asked_at_{};
   Time stop_granted_at_ = kNever;
   Time user_signalled_at_ = kNever;
   std::set<KeeperId> ever_signalled_;  // with SIGTERM
