@@ -620,5 +620,34 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A crash still hung the job if the program's handler called ours, and parked a second entry](crash-under-a-chaining-handler-still-hangs.md) |  | fixed |
 | [An empty sign held a rerun back for a whole term](empty-sign-holds-a-rerun-back.md) |  | fixed |
 | [Of several notices at once, the commit heard only of the first](waiting-drains-are-hidden-from-the-commit.md) |  | fixed |
+| [Under `--join`, drains beside a cut of most machines can take a checkpoint's only copy](drain-beside-many-cuts-takes-the-only-copy.md) |  | open |
+| [Under `--join`, a stopped job can be resumed by a keeper that was out of reach](stop-is-forgotten-by-a-keeper-that-was-away.md) |  | open |
+| [When Slurm's time limit moved, no checkpoint fell due before the true one](extended-time-limit-is-missed.md) |  | fixed |
+| [With thousands of files as arguments, every start and commit took seconds](files-in-arguments-slow-every-commit.md) |  | fixed |
+| [A type with an allocatable component made mpifort refuse expressions for dummy procedures](fortran-allocatable-component-refuses-callbacks.md) |  | fixed |
+| [mpifort refused sources whose parse tree gfortran cannot print](fortran-openacc-wait-is-refused.md) |  | fixed |
+| [A row for a polymorphic array that must be contiguous gave MPI other elements](fortran-row-for-a-polymorphic-array.md) |  | fixed |
+| [mpifort refused a scalar expression for a dummy procedure, because of an unrelated procedure](fortran-scalar-for-a-callback-is-refused.md) |  | fixed |
+| [mpifort took TRANSFER of an array's values for that of its address](fortran-transfer-of-an-array-is-refused.md) |  | fixed |
+| [A procedure called omp_* was still trusted if its caller did not declare it](fortran-undeclared-omp-procedure-loses-the-request.md) |  | fixed |
+| [A job that was killed as it wrote over an old result was refused at its requeue](half-written-output-refuses-the-requeue.md) |  | fixed |
+| [Under another launcher, every rerun timed out while it waited for a long term](hosted-rerun-times-out-in-its-wait-for-ever.md) |  | fixed |
+| [Under another launcher, no checkpoint fell due before SLUICE_TIME_LIMIT](hosted-time-limit-asks-for-no-checkpoint.md) |  | fixed |
+| [LSF's way to end a job left no checkpoint](lsf-ending-leaves-no-checkpoint.md) |  | fixed |
+| [A job that Slurm preempted with a GraceTime saved, and was never requeued](preempted-job-is-not-requeued.md) |  | fixed |
+| [A preempted job with `--hosts` or `--local-nodes` ended at once, so Slurm did not requeue it](preempted-job-without-a-step-is-not-requeued.md) |  | fixed |
+| [A rebooted host waited for its own old pulse, while its job gave it up](rebooted-host-waits-for-itself-and-loses-the-job.md) |  | fixed |
+| [The manual's script for requeueing stopped every task of an array](requeue-recipe-stops-the-whole-array.md) |  | fixed |
+| [A requeued loop with `FRESH=1` gave the second shot's checkpoint to the first](requeue-with-fresh-1-resumes-another-shot.md) |  | fixed |
+| [Under `--join`, a host that was back from a shutdown still counted as leaving](returned-host-still-counts-as-leaving.md) |  | fixed |
+| [A job typed into salloc's shell was killed in its last checkpoint](sallocs-hangup-kills-the-last-checkpoint.md) |  | fixed |
+| [The manual's `sluice finished` deleted the checkpoint of a job that had stopped on a signal](sluice-finished-deletes-a-stopped-jobs-checkpoint.md) |  | fixed |
+| [After `sluice finished`, a copy on a host of an earlier run was resumed by the next job](sluice-finished-leaves-no-mark-for-stray-copies.md) |  | fixed |
+| [With Debian 12's Slurm, no checkpoint fell due before the time limit](slurm-22-has-no-end-time.md) |  | fixed |
+| [A model of over 64 MiB that was copied to each host refused every requeue](staged-model-refuses-the-requeue.md) |  | fixed |
+| [An input that was touched while the job ran was never compared again](touched-input-is-never-compared-again.md) |  | fixed |
+| [After `trap : TERM`, a job with a list of hosts never heard Slurm's SIGTERM](trap-recipe-misses-slurms-sigterm.md) |  | fixed |
+| [A frozen job woke, and restarted beside its rerun](woken-job-restarts-beside-its-rerun.md) |  | fixed |
+| [If a wrapper changed its folder, the files that its command named were not compared](wrapper-that-changes-folder-hides-the-input.md) |  | fixed |
 
 The causes of K121 and K129 are inferred, and K120 and K123 have not been reproduced. From K103 on, the numbers are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.
