@@ -28,7 +28,7 @@ and its release cannot wait for a lift. We did not time those two apart.
 
 No design can have all three of a finished long send, a full pool, and the whole limit for blocking sends: the long message must lie somewhere.
 
-**What it costs.**
+**What it costs.** The final form was not timed on an idle host.
 
 - A program whose blocking sends need over three quarters of the limit, while a collector has yet to receive its long messages, now waits there. If it relied on that buffering, it needs a limit that is a third larger.
 - Long and short nonblocking sends share 4 MiB by default, where each kind had 4 MiB. The cases above send 1.3 MB a step from each rank.

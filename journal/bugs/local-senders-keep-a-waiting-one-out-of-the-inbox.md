@@ -9,4 +9,6 @@
 **Fix.** While writers hold back, one that has found the inbox full stays out until it has been woken, or until the inbox is three quarters empty. That holds for the agent too.
 The tester's program then had at most 19,000 in a row, in six runs on a busy host. Lanes are not held to the rule, since they have no place among the waiters.
 
+**Cost.** Not measured on an idle host.
+
 **Test.** `SharedSegment.AnEagerWriterCannotKeepABriskReadersInboxFull`.

@@ -17,8 +17,16 @@ So do equal stamps, at a barrier across which a nonblocking collective has finis
 - A root that waits to hear of other roots hung a program that `bed7af62` runs rightly, so we undid that. Without waiting, its followers cannot tell another root's followers from slow ranks.
 - A stamp of 30 bits did not compile with GCC 12, and no fixed size rules out equal ones.
 
-Two ideas were not built. Sending the lengths themselves ahead of the data would cure equal stamps, but not two roots. For those, a root could ask rank 0's library, and not its program, for the sole right to a call's number.
+Sending the lengths themselves ahead of the data would cure equal stamps, but not two roots, and was not built. For two roots, a root could ask rank 0's library, and not its program, for the sole right to a call's number.
 That would hang no program. But it needs a new service in the protocol, with bounded state for calls and communicators that rank 0 has not yet reached, and every other root would wait for a round trip, or for as long as rank 0 is paused.
+
+**An attempt at that, which is not in the product.** A root sent a claim of its call's context, tag and number, and its algorithm waited for the answer. Rank 0's endpoint kept the first claimant in a table of 4,096 entries.
+A refused root started with a mismatch, which it passed on to its followers. That took about 150 lines.
+
+- The four tests of two roots then passed, for blocking, nonblocking and persistent calls and on intercommunicators. The first root and its followers still succeed.
+- **It hung legal programs:** `mpi.collective_forms` in all eight placements, and a loop of broadcasts on four machines. By reading, one cause is that a claim makes the operation count as begun,
+  so the root takes the tree in the barrier of every 128th call, where the others take carriers. That does not explain the hang on one machine, whose cause we did not find.
+- We ran out of time, so this does not show that the idea fails. Its cost was not measured on an idle host. A table that forgets would also leave some pairs of roots to the ledger.
 
 **Cost.** Such a barrier carries 48 bytes, as does every barrier of a communicator that has had a persistent broadcast or scatter.
 

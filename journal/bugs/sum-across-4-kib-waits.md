@@ -7,4 +7,6 @@
 **Fix.** Where a team has carriers, a sum that takes the tree first sends one word by carriers, under the stamp of its whole length. Sums of up to 4 KiB are as they were.
 Ranks of which some have a vector too long for the tree still wait, as they did in 0.2.0 and as the manual says.
 
+**Cost.** One short sum more for each such sum. On 16 ranks as 4 machines, `960cbcf4` took 18 to 22 µs for a sum of 8 bytes, 99 to 110 for 4,800 and 300 to 423 for 32 KiB, in three runs; a fourth was far slower, on a disturbed host. The fix itself was not timed on an idle host.
+
 **Test.** `Carriers.AllRanksHearOfAnotherLengthAndStayInStep`, which now has 600 words too.
