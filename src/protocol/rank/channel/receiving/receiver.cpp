@@ -30,7 +30,8 @@ bool is_stand_in(const UnexpectedMessage& message) {
 
 Receiver::Receiver(const EndpointConfig& config, Port& port, Channels& channels,
                    const BulkPaths& paths)
-    : least_long_bytes_(config.bulk.least_bytes),
+    : self_(config.self),
+      least_long_bytes_(config.bulk.least_bytes),
       port_(port),
       channels_(channels),
       matcher_(config, port, channels),
@@ -306,6 +307,14 @@ Pusher::Admission Receiver::on_pushed(const PushedEnvelope& pushed) {
   return in.hold.is_held() ? kRejected : kAccepted;
 }
 
+// A rank's own message is there as soon as its receive is, so a receive from any source would never
+// wait long enough to query a held sender.
+bool Receiver::must_queue_with_held_senders(const ReceiveRequest& receive) const {
+  const Pattern& pattern = receive.entry.pattern;
+  return pattern.source == kAnySource && lane_of(pattern.context) == Lane::kProgram &&
+         episode_.is_running() && episode_.held_count() > 0;
+}
+
 void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstBytes payload) {
   Inbound& in = channel.in;
   require_of_peer(
@@ -335,6 +344,10 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
   if (in.hold.is_held() || header.has(kTrimmed)) return reject(channel, header, payload);
 
   ReceiveRequest* receive = matcher_.earliest_receive(channel, header.envelope());
+  if (receive && channel.peer == self_ && must_queue_with_held_senders(*receive)) [[unlikely]] {
+    SLUICE_MARK("receive: a message to itself was held like the others");
+    return reject(channel, header, payload);
+  }
   if (!receive && !grants_.admits(header.context, pool_slots(header), episode_.is_running())) {
     return reject(channel, header, payload);
   }

@@ -98,6 +98,7 @@ class Receiver {
   bool post_postponed();
   void aim_at_probed_message(ReceiveRequest& receive);
   bool take_despite_cancel(Channel& channel, std::uint32_t id);
+  bool must_queue_with_held_senders(const ReceiveRequest& receive) const;
   void on_message(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void accept(Channel& channel, const PacketHeader& header, ConstBytes payload,
               ReceiveRequest* receive);
@@ -121,6 +122,7 @@ class Receiver {
   void answer_last_flushes();
   void publish_closed();
 
+  const RankId self_;
   const std::size_t least_long_bytes_;
   Port& port_;
   Channels& channels_;

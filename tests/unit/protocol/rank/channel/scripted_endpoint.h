@@ -82,7 +82,7 @@ class ScriptedEndpoint : public ::testing::Test, private Port {
 
  protected:
   // With no room for copies, a send is done exactly when its message is let go.
-  Endpoint endpoint{{.ranks = 2, .pool = pool_, .counter_origin = kFirst}, *this};
+  Endpoint endpoint{{.ranks = 3, .pool = pool_, .counter_origin = kFirst}, *this};
 };
 
 }  // namespace sluice::testing

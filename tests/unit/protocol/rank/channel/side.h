@@ -25,9 +25,13 @@ class Side : private Port {
   template <class SideOf>
   bool pass_on(SideOf side_of) {
     const bool pumped = endpoint.pump();
+    return pass_without_pumping(side_of) || pumped;
+  }
+  template <class SideOf>
+  bool pass_without_pumping(SideOf side_of) {
     auto packets = std::exchange(sent_, {});
     for (auto& [header, payload] : packets) side_of(header.destination).take(header, payload);
-    return pumped || !packets.empty();
+    return !packets.empty();
   }
 
  private:

@@ -27,7 +27,7 @@ class ProbedInABacklog : public ScriptedEndpoint {
   }
 
   void another_sender_sends() {
-    endpoint.on_packet({.kind = kMessage, .source = 0, .tag = 1, .sequence = kFirst, .ack = kFirst},
+    endpoint.on_packet({.kind = kMessage, .source = 2, .tag = 1, .sequence = kFirst, .ack = kFirst},
                        {});
   }
 
@@ -57,7 +57,7 @@ TEST_F(ProbedInABacklog, AWiderReceiveThatGetsAnotherMessageLeavesItTheAnswer) {
   ASSERT_TRUE(wider.done);
   endpoint.start(receive);
   endpoint.on_packet(
-      {.kind = kMessage, .source = 0, .tag = 1, .sequence = kFirst + 1, .ack = kFirst}, {});
+      {.kind = kMessage, .source = 2, .tag = 1, .sequence = kFirst + 1, .ack = kFirst}, {});
   EXPECT_FALSE(receive.done);
 }
 

@@ -120,6 +120,38 @@ TEST(Starvation, ARankThatLivesOnItsOwnMessagesStillWaitsForItsInboxAtTimes) {
   }
 }
 
+// As in a real rank, a call that finds its message in the inbox sends nothing before it has that.
+TEST(Starvation, AHeldSenderIsServedBesideARanksOwnMessages) {
+  std::vector<std::byte> data(60'000);
+  std::deque<SendRequest> sends;
+  std::deque<ReceiveRequest> receives;
+  std::deque<Side> sides;
+  for (RankId rank = 0; rank < 2; ++rank) sides.emplace_back(rank, 2, 256 * kKiB, kMiB);
+  const auto pass_on = [&](RankId rank) {
+    sides[rank].pass_on([&](RankId other) -> Side& { return sides[other]; });
+  };
+  for (int i = 0; i < 15; ++i) {
+    sends.push_back({.tag = i < 10 ? kMarker : kResult, .data = {data.data(), data.size()}});
+    sides[1].endpoint.start(sends.back());
+  }
+  pass_on(1);
+  sides[0].endpoint.on_recovered();
+  int results = 0;
+  for (int served = 0, source = 0; served < 200; ++served) {
+    if (source == 0) sides[0].endpoint.start(sends.emplace_back(SendRequest{.tag = kResult}));
+    ReceiveRequest& receive = receives.emplace_back(ReceiveRequest{{.tag = kResult}});
+    sides[0].endpoint.start(receive);
+    sides[0].pass_without_pumping([&](RankId other) -> Side& { return sides[other]; });
+    for (int trips = 0; !receive.done && trips < 20; ++trips) {
+      pass_on(0);
+      pass_on(1);
+    }
+    ASSERT_TRUE(receive.done);
+    results += source = receive.matched.source;
+  }
+  EXPECT_EQ(results, 5);
+}
+
 // Rank 1's results fill the pool. Rank 2's batches overflow what is left, and rank 3 then always
 // has another one on its way.
 TEST(Starvation, AHeldOriginIsServedBesideAnOpenOne) {
