@@ -15,6 +15,7 @@ target_link_libraries(checkpoint_fuzzer PRIVATE sluice_checkpoint)
 # Only the part of the launcher that it needs, since all of that takes minutes to instrument.
 set(launch ${PROJECT_SOURCE_DIR}/src/launch)
 file(GLOB join_sources CONFIGURE_DEPENDS ${launch}/join/*.cpp ${launch}/net/*.cpp)
+list(FILTER join_sources EXCLUDE REGEX /success.cpp$) # it comes after the join
 target_sources(join_fuzzer PRIVATE ${join_sources} ${launch}/option_values.cpp
                                    ${launch}/address_book.cpp ${launch}/host_cores.cpp
                                    ${launch}/../agent/cards/card_list.cpp
