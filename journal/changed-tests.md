@@ -873,4 +873,5 @@ A dead path is now only delay, so tests that demanded an error for one have chan
 | CM1 | The unit test of leaving machines demands two copies on those that stay, and not one. A wait for 8 manifests takes 8 or more | **Stricter,** and as strict, by the first |
 | SL1 | `CopiesOfLongMessagesLeaveTheSendLimitToBlockingSends` demanded 9.1 MiB of copies under a limit of 8, which the brief forbids. Its replacement demands, for four sizes, that all copies fit and blocking sends get the rest | **Stricter** on the limit, by a third tester. Blocking sends are sure of only three quarters of it, as the new rule has it |
 | OU1 | In the release build an ordinary user runs the commands of `tests/launch`, but for `as_root.txt`. No limit or assertion has changed | **As strict,** by the fourth |
-| HL1 | After a failed job under another launcher, the new `sluice-fuse` and `sluice-witness` get the 5 s to leave that its agent already had. After a success nothing may be left, as before | Not reviewed |
+| HL1 | After a failed job under another launcher, the new `sluice-fuse` and `sluice-witness` get the 5 s to leave that its agent already had. After a success nothing may be left, as before | **As strict** for all that the release had, by the last tester |
+| SL2 | `ProbedInABacklog` has a third rank as its other sender, since a message to oneself now waits behind held senders | **As strict,** by the last tester. A message to oneself beside a probed receive is no longer tried there |

@@ -28,7 +28,15 @@ and its release cannot wait for a lift. We did not time those two apart.
 
 No design can have all three of a finished long send, a full pool, and the whole limit for blocking sends: the long message must lie somewhere.
 
-**What it costs.** The final form was not timed on an idle host.
+**What it costs.** These are four turns of `960cbcf4` and `d2776b9d` on that host, which has all of this release's fixes to the path of messages, in ms a step. The ranges overlap, but the medians of the three intakes are 7 to 10% higher.
+
+| | `960cbcf4` | `d2776b9d` |
+|---|---|---|
+| `intake-64-8k` | 18.5, 19.6, 17.8, 17.2 | 20.0, 19.3, 16.5, 19.7 |
+| `intake-64-100k` | 15.1, 17.2, 15.3, 14.6 | 17.1, 18.2, 16.1, 16.2 |
+| `intake-64-1m` | 15.9, 18.7, 16.4, 16.6 | 17.7, 19.5, 18.4, 17.1 |
+| `main-32-flood` | 17.9, 17.2, 20.0, 20.6 | 18.3, 21.6, 17.8, 19.1 |
+| `overflow` | 175, 177, 176, 176 | 175, 177, 174, 174 |
 
 - A program whose blocking sends need over three quarters of the limit, while a collector has yet to receive its long messages, now waits there. If it relied on that buffering, it needs a limit that is a third larger.
 - Long and short nonblocking sends share 4 MiB by default, where each kind had 4 MiB. The cases above send 1.3 MB a step from each rank.

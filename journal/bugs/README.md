@@ -649,5 +649,11 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [After `trap : TERM`, a job with a list of hosts never heard Slurm's SIGTERM](trap-recipe-misses-slurms-sigterm.md) |  | fixed |
 | [A frozen job woke, and restarted beside its rerun](woken-job-restarts-beside-its-rerun.md) |  | fixed |
 | [If a wrapper changed its folder, the files that its command named were not compared](wrapper-that-changes-folder-hides-the-input.md) |  | fixed |
+| [A suspended job ends, because another job with the same command has run from its folder](suspended-shot-is-ended-by-another-shot.md) |  | open |
+| [An input that was edited during a resumed run passed for its output](input-edited-in-a-resumed-run-passes-for-output.md) |  | fixed |
+| [Reading a named file dropped the program's locks on it](input-watch-drops-the-programs-file-locks.md) |  | fixed |
+| [While its pool was full, a rank's messages to itself shut out the held senders](messages-to-self-starve-held-senders-for-a-second.md) |  | fixed |
+| [A requeued loop with `FRESH=1` gave a finished shot's checkpoint to the next](requeue-with-fresh-1-resumes-a-finished-shot.md) |  | fixed |
+| [Ranks whose counts for a sum lay on both sides of 4 KiB waited for ever](sum-across-4-kib-waits.md) |  | fixed |
 
 The causes of K121 and K129 are inferred, and K120 and K123 have not been reproduced. From K103 on, the numbers are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.

@@ -7,6 +7,6 @@
 **Fix.** Where a team has carriers, a sum that takes the tree first sends one word by carriers, under the stamp of its whole length. Sums of up to 4 KiB are as they were.
 Ranks of which some have a vector too long for the tree still wait, as they did in 0.2.0 and as the manual says.
 
-**Cost.** One short sum more for each such sum. On 16 ranks as 4 machines, `960cbcf4` took 18 to 22 µs for a sum of 8 bytes, 99 to 110 for 4,800 and 300 to 423 for 32 KiB, in three runs; a fourth was far slower, on a disturbed host. The fix itself was not timed on an idle host.
+**Cost.** One short sum more for each such sum. On an idle host, with 16 ranks as 4 machines and four turns of each build, a sum of 4,800 bytes went from 46 to 50 µs to 60 to 69, and one of 32 KiB from 153 to 189 µs to 171 to 242. One of 8 bytes stayed at 11 µs.
 
 **Test.** `Carriers.AllRanksHearOfAnotherLengthAndStayInStep`, which now has 600 words too.

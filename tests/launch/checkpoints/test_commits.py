@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import unittest
 
 import network
@@ -120,15 +121,14 @@ class Files(Scene, SaverTest):
         files = [self.enterContext(path.open()) for path in self.stored("*/copy-?", "far")]
         self.assertEqual(len(files), 2)
 
-        def give_up_leases(*_):
-            for file in files:
-                if fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK:
-                    file.close()
-            files[:] = [file for file in files if not file.closed]
+        def give_up_when_asked(file):
+            wait_until(lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "a reader")
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
 
-        signal.signal(signal.SIGIO, give_up_leases)
+        signal.signal(signal.SIGIO, signal.SIG_IGN)
         for file in files:
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            threading.Thread(target=give_up_when_asked, args=[file], daemon=True).start()
         run = self.play("look", shared="far")
         self.assertEqual((run.code, run.lines()), (0, ["1", "resumed plain"]), run.err)
 
