@@ -875,3 +875,4 @@ A dead path is now only delay, so tests that demanded an error for one have chan
 | OU1 | In the release build an ordinary user runs the commands of `tests/launch`, but for `as_root.txt`. No limit or assertion has changed | **As strict,** by the fourth |
 | HL1 | After a failed job under another launcher, the new `sluice-fuse` and `sluice-witness` get the 5 s to leave that its agent already had. After a success nothing may be left, as before | **As strict** for all that the release had, by the last tester |
 | SL2 | `ProbedInABacklog` has a third rank as its other sender, since a message to oneself now waits behind held senders | **As strict,** by the last tester. A message to oneself beside a probed receive is no longer tried there |
+| FL1 | `a_file_with_a_lease_is_waited_for` failed once under ASan. It gave up its leases in a SIGIO handler, which could enter itself while it closed the files. A thread for each file now does so. The files, the leases and the assertion are unchanged | **As strict,** by an independent reviewer, who only read. As before, a lease ends within 20 ms of the request, so a reader that retried briefly and then gave up would pass |

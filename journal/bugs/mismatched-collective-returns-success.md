@@ -20,7 +20,7 @@ So do equal stamps, at a barrier across which a nonblocking collective has finis
 Sending the lengths themselves ahead of the data would cure equal stamps, but not two roots, and was not built. For two roots, a root could ask rank 0's library, and not its program, for the sole right to a call's number.
 That would hang no program. But it needs a new service in the protocol, with bounded state for calls and communicators that rank 0 has not yet reached, and every other root would wait for a round trip, or for as long as rank 0 is paused.
 
-**An attempt at that, which is not in the product.** A root sent a claim of its call's context, tag and number, and its algorithm waited for the answer. Rank 0's endpoint kept the first claimant in a table of 4,096 entries.
+**An attempt at that, which is not in the product** (23187593). A root sent a claim of its call's context, tag and number, and its algorithm waited for the answer. Rank 0's endpoint kept the first claimant in a table of 4,096 entries.
 A refused root started with a mismatch, which it passed on to its followers. That took about 150 lines.
 
 - The four tests of two roots then passed, for blocking, nonblocking and persistent calls and on intercommunicators. The first root and its followers still succeed.
