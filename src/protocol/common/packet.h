@@ -32,8 +32,8 @@ enum class PacketKind : std::uint8_t {
   kCancelAck,    // message `id` is forgotten here; `amount` is a CancelOutcome
   // For data that goes to a collector ahead of its receive. See
   // rank/channel/receiving/prefetcher.h.
-  kFetch,    // from the receiver: send all of message `id`, and keep it
-  kFetched,  // from the sender: the piece at offset `amount` of that message's `sequence` bytes
+  kFetch,    // from the receiver: send all of message `id`, and keep it; `tag` numbers the request
+  kFetched,  // from the sender: for that `tag`, the piece at offset `amount` of `sequence` bytes
   kLead,     // from the sender: the same unasked, of its next message
   // For a piece of a large message that is read by RDMA. Its receiver numbers it, in `amount`.
   kExpose,   // from the receiver: register and tag the part of message `id` that the payload names
@@ -63,10 +63,11 @@ enum PacketFlag : std::uint8_t {
                          // request-to-send: the payload ends with the data that its lead lacks
   kOneSend = 1 << 6,     // new-send notice: of this send only, and the next will be reported too
   kOneTag = kOneSend,    // grant: it ends before the first message with another tag
-  kHasSerial = kOneSend,  // eager message: see PacketHeader::set_serial()
-  kRunAhead = kOneSend,   // clear-to-send, fetch: with kWithData, it gives the Invitation
-  kFromCopy = kOneSend,   // lead, fetched: its send is done, so nobody awaits the release
-  kRepeated = kWithData,  // postcard: it has been sent as a datagram before
+  kHasSerial = kOneSend,    // eager message: see PacketHeader::set_serial()
+  kRunAhead = kOneSend,     // clear-to-send, fetch: with kWithData, it gives the Invitation
+  kFromCopy = kOneSend,     // lead, fetched: its send is done, so nobody awaits the release
+  kWantsChunk = kWantsAck,  // clear-to-send: answer with a chunk, even if no data is missing
+  kRepeated = kWithData,    // postcard: it has been sent as a datagram before
   kLate = 1 << 7,  // it was fenced, and has arrived after the recovery that should have drained it
 };
 

@@ -225,12 +225,12 @@ void Endpoint::Parts::on_packet(const PacketHeader& header, ConstBytes payload) 
       break;
     case PacketKind::kFetch:
       sender.on_invitation(channel, invitation_in(header.flags));
-      sender.on_fetch(channel, header.id);
+      sender.on_fetch(channel, header.id, header.tag);
       break;
     case PacketKind::kClearToSend:
       sender.on_invitation(channel, invitation_in(header.flags));
       sender.on_clear_to_send(channel, header.id, payload.empty() ? 0 : word_in(payload),
-                              header.amount);
+                              header.amount, header.has(kWantsChunk));
       break;
     case PacketKind::kRecall:
       sender.on_recall(channel);

@@ -2,6 +2,7 @@
 
 #include "base/mark.h"
 #include "engine/violation.h"
+#include "program/program.h"
 #include "world/world.h"
 
 namespace sluice::sim {
@@ -24,8 +25,9 @@ Calls::Calls(World& world, Rank& rank, RankId self)
       random_(world.random.fork()),
       entries_(world.ledger.receives[self]) {}
 
-UserMemory& Calls::allocate(std::uint64_t bytes) {
-  return memories_.emplace_back(bytes, random_.percent(world_.plan.scattered_percent), random_);
+UserMemory& Calls::allocate(std::uint64_t bytes, bool guarded) {
+  return memories_.emplace_back(bytes, random_.percent(world_.plan.scattered_percent), random_,
+                                guarded);
 }
 
 // Now and then several requests are started in one call, as by MPI_Startall.
@@ -38,7 +40,12 @@ Calls::Send& Calls::send(MessageId id) {
   const Envelope& envelope = message.envelope;
   SIM_TRACE(world_.timeline, "rank {} starts message {} to {} in mode {}: {}", self_, id,
             message.destination, static_cast<int>(message.mode), describe(envelope));
-  UserMemory& memory = allocate(envelope.bytes);
+  // A short blocking send may be copied at any time, since its call has yet to return. Guarding
+  // takes system calls, so only some runs guard the other short ones.
+  const bool is_short = envelope.bytes <= world_.scenario.max_payload;
+  const bool guarded =
+      !is_short || (message.mode != SendMode::kBlocking && mix(world_.seed) % 8 == 0);
+  UserMemory& memory = allocate(envelope.bytes, guarded);
   memory.buffer().write(0, content_of(id, envelope.bytes));
   Send& send = sends_.emplace_back(
       Send{id,
@@ -143,7 +150,33 @@ void Calls::record(const Send& send) {
   entry.done = world_.ledger.tick();
   entry.cancelled = request.cancelled;
   rank_.rdma().expect_out_of_reach(request.data);
+  if (GuardedPages* const pages = send.memory->pages()) {
+    pages->open();
+    SIM_EXPECT(!pages->was_touched_while_closed(),
+               "P1: the buffer of message {} was read after it had been received", send.id);
+  }
   send.memory->reclaim(request.data.bytes);
+}
+
+// A program may free a send's request, and unmap the buffer once it hears that the message has been
+// received. That news may come by any way, so the buffer is closed at once.
+void Calls::on_received(RankId receiver, const ReceiveRequest& receive, const ByteString& data) {
+  constexpr std::size_t kTellingBytes = 8;
+  for (const Send& send : sends_) {
+    const SendRequest& request = send.request;
+    if (request.done || request.destination != receiver || !send.memory->pages() ||
+        request.data.bytes != receive.matched.bytes || request.tag != receive.matched.tag) {
+      continue;
+    }
+    const bool is_it =
+        data.size() >= kTellingBytes
+            ? data == content_of(send.id, data.size())
+            : request.message.rendezvous && receive.id != 0 && receive.id == request.message.id;
+    if (!is_it) continue;
+    SLUICE_MARK("sim: a buffer was closed before its send was done");
+    rank_.rdma().expect_no_read_of(request.data);
+    return send.memory->pages()->close();
+  }
 }
 
 void Calls::record(const Receive& receive) {
@@ -161,6 +194,8 @@ void Calls::record(const Receive& receive) {
   entry.envelope = request.matched;
   const std::uint64_t bytes = request.cancelled ? 0 : request.matched.bytes;
   entry.data = receive.memory->reclaim(std::min(bytes, entry.capacity));
+  if (!request.cancelled)
+    world_.ranks[request.matched.source].program().calls().on_received(self_, request, entry.data);
   if (bytes > entry.capacity) SLUICE_MARK("sim: a message was truncated");
   if (request.cancelled) SLUICE_MARK("sim: a receive was cancelled");
 

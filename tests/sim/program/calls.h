@@ -50,11 +50,12 @@ class Calls {
   Inbound& inbound() { return inbound_; }
 
  private:
-  UserMemory& allocate(std::uint64_t bytes);
+  UserMemory& allocate(std::uint64_t bytes, bool guarded = false);
   std::size_t add_entry(const Pattern& pattern);
   Receive& add_receive(std::size_t entry, std::uint64_t capacity);
   void record(const Send& send);
   void record(const Receive& receive);
+  void on_received(RankId receiver, const ReceiveRequest& receive, const ByteString& data);
   void end_call();
 
   World& world_;

@@ -14,6 +14,7 @@ class Program {
   Program(World& world, Rank& rank, RankId self);
 
   Routine run();
+  Calls& calls() { return calls_; }
   // Moves the pending collectives and one-sided operations on. True if any got anywhere.
   bool advance_tasks();
   bool has_pending_collective() const;

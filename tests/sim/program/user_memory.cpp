@@ -6,11 +6,15 @@
 
 namespace sluice::sim {
 
-UserMemory::UserMemory(std::uint64_t bytes, bool scattered, Random& random)
+UserMemory::UserMemory(std::uint64_t bytes, bool scattered, Random& random, bool guarded)
     : bytes_(bytes),
       block_(random.spread(1 + bytes / 64, 1 + bytes)),
-      gap_(scattered ? random.between(1, 5) : 0),
-      storage_(bytes + bytes / block_ * gap_ + 2 * kMargin, kFiller) {}
+      gap_(scattered ? random.between(1, 5) : 0) {
+  const std::size_t extent = bytes + bytes / block_ * gap_ + 2 * kMargin;
+  if (!guarded) unguarded_.resize(extent);
+  storage_ = {guarded ? pages_.emplace(extent).data() : unguarded_.data(), extent};
+  std::memset(storage_.data(), static_cast<int>(kFiller), extent);
+}
 
 template <class Visit>
 void UserMemory::for_each_block(std::uint64_t offset, std::uint64_t bytes, Visit visit) const {

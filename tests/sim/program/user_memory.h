@@ -1,9 +1,11 @@
 // A program's buffer, contiguous or strided, with filler around and between its bytes.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "engine/random.h"
+#include "program/guarded_pages.h"
 #include "protocol/rank/base/buffer.h"
 
 namespace sluice::sim {
@@ -12,7 +14,7 @@ using ByteString = std::vector<std::byte>;
 
 class UserMemory final : private Layout {
  public:
-  UserMemory(std::uint64_t bytes, bool scattered, Random& random);
+  UserMemory(std::uint64_t bytes, bool scattered, Random& random, bool guarded = false);
   UserMemory(const UserMemory&) = delete;
 
   Buffer buffer() { return {&storage_[kMargin], bytes_, gap_ > 0 ? this : nullptr}; }
@@ -22,6 +24,8 @@ class UserMemory final : private Layout {
   ByteString reclaim(std::uint64_t bytes);
   // Whether all of it is filler, as it must be once it has been reclaimed.
   bool is_blank() const;
+  // Null unless it is guarded.
+  GuardedPages* pages() { return pages_ ? &*pages_ : nullptr; }
 
  private:
   static constexpr std::size_t kMargin = 16;
@@ -36,7 +40,9 @@ class UserMemory final : private Layout {
   std::uint64_t block_;
   std::uint64_t gap_;
   bool reclaimed_ = false;
-  ByteString storage_;
+  std::optional<GuardedPages> pages_;
+  ByteString unguarded_;
+  Bytes storage_;  // in one of those two
 };
 
 }  // namespace sluice::sim

@@ -80,7 +80,7 @@ class Rank final : private Port {
   void exit(int code, const char* how);
 
   State state() const { return state_; }
-  const Program& program() const { return *program_; }
+  Program& program() const { return *program_; }
   std::string describe() const;
 
  private:

@@ -44,10 +44,13 @@ void RdmaCard::conceal_all() {
   being_read_.clear();
 }
 
+void RdmaCard::expect_no_read_of(const Buffer& buffer) const {
+  SIM_EXPECT(std::ranges::none_of(being_read_, [&](const Place& one) { return one.is_in(buffer); }),
+             "P7: the fabric can read a buffer of rank {} whose message has been received", self_);
+}
+
 void RdmaCard::expect_out_of_reach(const Buffer& buffer) const {
-  const auto is_in_buffer = [&](const Place& place) {
-    return place.piece.data() >= buffer.base && place.piece.data() < buffer.base + buffer.bytes;
-  };
+  const auto is_in_buffer = [&](const Place& place) { return place.is_in(buffer); };
   SIM_EXPECT(std::ranges::none_of(places_, is_in_buffer) &&
                  std::ranges::none_of(being_read_, is_in_buffer),
              "P7: the fabric can read a buffer that rank {} has got back", self_);

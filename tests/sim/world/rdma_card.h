@@ -31,11 +31,16 @@ class RdmaCard final : public rdma::Device {
   bool can_go_on() const { return outlook_.can_go_on; }
   // The program is about to get this buffer back.
   void expect_out_of_reach(const Buffer& buffer) const;
+  void expect_no_read_of(const Buffer& buffer) const;
 
  private:
   struct Place {
     std::uint64_t key = 0;  // 0: free
     ConstBytes piece;
+
+    bool is_in(const Buffer& buffer) const {
+      return piece.data() >= buffer.base && piece.data() < buffer.base + buffer.bytes;
+    }
   };
   struct Slot {
     ByteString bytes;

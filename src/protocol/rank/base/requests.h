@@ -165,8 +165,13 @@ struct ReceiveRequest {
   std::uint32_t id = 0;
   std::uint64_t pulled_bytes = 0;
   std::uint64_t arrived_bytes = 0;
+  // Not 0: the sender may still be reading its buffer for an earlier request, such as the kFetch
+  // with this number. See Delivery.
+  std::uint32_t open_request = 0;
   bool sender_was_told = false;  // by the path, that all has arrived; that news may yet be lost
   bool sender_has_copy = false;  // and so is in no hurry for the release
+
+  static constexpr std::uint32_t kUnnumbered = ~std::uint32_t{0};
 
   // Whether a path may write bytes straight to the buffer, and authenticate them there. A program
   // may look at a window at any time.

@@ -255,9 +255,9 @@ void TcpReceiver::on_payload(Source& source, Time now) {
   source.receipts.on_data(bytes);
 }
 
-// A receipt completes the send without the agents.
+// A receipt completes the send without the agents. So there is none if a chunk must still come.
 void TcpReceiver::finish(ReceiveRequest& receive, bool sender_waits, Time now) {
-  if (Source* source = source_of(receive.matched.source)) {
+  if (Source* source = source_of(receive.matched.source); source && receive.open_request == 0) {
     source->receipts.add(receive.id, sender_waits, now);
     source->last_sender_waited = sender_waits || receive.pattern.context == kWindowContext;
     // A window's server that waits for its send serves one batch less meanwhile, and its program

@@ -187,6 +187,7 @@ class RendezvousState {
 
   struct Progress {
     std::uint32_t id = 0;
+    Tag fetch_number = 0;
     std::uint64_t sent_bytes = 0;
   };
 

@@ -281,6 +281,7 @@ void Reader::give_up(Source& source, Time now) {
   counters_.libfabric_fallbacks += source.receives.size();
   while (!source.receives.empty()) {
     ReceiveRequest& receive = source.receives.pop_front();
+    receive.open_request = ReceiveRequest::kUnnumbered;
     if (!fallback_.fetch(receive, TcpPath::kKey)) owner_.on_fetch_ended(receive);
   }
 }

@@ -117,21 +117,29 @@ bool Delivery::send_due(Channel& channel) {
   while (ReceiveRequest* receive = state.clear_to_send_due_.front()) {
     const std::uint64_t offset = receive->arrived_bytes;
     const bool needs_data = offset < receive->pulled_bytes;
+    const bool needs_empty_chunk =
+        !needs_data && receive->open_request != 0 && !receive->sender_has_copy;
     const bool resumes = needs_data && offset > 0;
-    const bool is_urgent = needs_data || is_from_window_server(receive->matched);
+    const bool is_urgent =
+        needs_data || needs_empty_chunk || is_from_window_server(receive->matched);
     const Urgency otherwise = receive->sender_has_copy ? Urgency::kQuiet : Urgency::kNormal;
-    const PacketHeader header{.kind = PacketKind::kClearToSend,
-                              .flags = invitation_for(channel),
-                              .urgency = is_urgent ? Urgency::kUrgent : otherwise,
-                              .id = receive->id,
-                              .amount = needs_data ? receive->pulled_bytes : 0};
+    PacketHeader header{.kind = PacketKind::kClearToSend,
+                        .flags = invitation_for(channel),
+                        .urgency = is_urgent ? Urgency::kUrgent : otherwise,
+                        .id = receive->id,
+                        .amount = needs_data ? receive->pulled_bytes : 0};
+    if (needs_empty_chunk) header.flags |= kWantsChunk;
     const auto fill = [&](Bytes payload) {
       if (resumes) std::memcpy(payload.data(), &offset, sizeof offset);
     };
     if (!channels_.send(channel, header, resumes ? sizeof offset : 0, fill)) return false;
     if (resumes) SLUICE_MARK("delivery: chunks took over in the middle of a message");
     state.clear_to_send_due_.erase(*receive);
-    if (needs_data) {
+    if (needs_empty_chunk) {
+      SLUICE_MARK("delivery: a receive waited for its sender to let go");
+      receive->arrived_bytes = receive->pulled_bytes = 0;
+    }
+    if (needs_data || needs_empty_chunk) {
       state.awaiting_chunks_.push_back(*receive);
       ++awaiting_chunks_;
     } else {

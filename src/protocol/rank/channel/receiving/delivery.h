@@ -18,6 +18,10 @@ namespace sluice {
 //   2. send_due() sends the clear-to-send, which names the bytes that are still missing.
 //   3. If any are, on_chunk() copies them in as they arrive.
 // Delivery and the paths may write to the receive's buffer at any time until the receive is done.
+//
+// A program that hears of a finished receive may unmap the send's buffer, and that news can pass
+// the release. So a receive with an `open_request` always ends with a chunk, if only an empty one.
+// The sender lets go of its buffer as it sends the last chunk.
 class Delivery {
  public:
   Delivery(const EndpointConfig& config, Port& port, Channels& channels, const BulkPaths& paths,

@@ -232,6 +232,7 @@ void Prefetcher::on_stored(UnexpectedMessage& message, ConstBytes end, bool may_
 bool Prefetcher::deliver(ReceiveRequest& receive, UnexpectedMessage& message) {
   const Envelope& envelope = message.envelope;
   const Data* const data = entry_of(message).data;
+  receive.open_request = entry_of(message).open_request;
   if (!data || (!data->is_requested && data->arrived_bytes == 0)) {
     next_by_rank_ = envelope.source;  // the guess of what comes next was wrong
     fetched_of_next_ = 1;
@@ -308,8 +309,10 @@ bool Prefetcher::send_requests(Channel& channel) {
     const PacketHeader request{.kind = PacketKind::kFetch,
                                .flags = flags_of(role_.invitation(false)),
                                .urgency = Urgency::kUrgent,
+                               .tag = static_cast<Tag>(data->entry->fetches + 1),
                                .id = data->id};
     if (!channels_.send(channel, request)) return false;
+    data->entry->open_request = ++data->entry->fetches;
     --requests_due_;
     data->is_requested = true;
     sender.arriving.push_back(sender.due.pop_front());
@@ -323,6 +326,10 @@ void Prefetcher::on_fetched(const PacketHeader& header, ConstBytes data) {
   const auto is_next = [&](const auto& one) {
     return one.id == header.id && one.arrived_bytes == header.amount;
   };
+  const auto close_if_answered = [&](std::uint32_t& open_request) {
+    if (header.bytes_to_follow(data.size()) == 0 && std::cmp_equal(open_request, header.tag))
+      open_request = 0;
+  };
   const auto found = senders_.find(header.source);
   Sender* const sender = found == senders_.end() ? nullptr : &found->second;
   if (ReceiveRequest* const receive = sender ? sender->receives.find(is_next) : nullptr) {
@@ -331,12 +338,14 @@ void Prefetcher::on_fetched(const PacketHeader& header, ConstBytes data) {
     receive->buffer.write(header.amount, wanted);
     receive->arrived_bytes += wanted.size();
     if (receive->arrived_bytes < receive->pulled_bytes) return;
+    close_if_answered(receive->open_request);
     sender->receives.erase(*receive);
     delivery_.on_fetch_ended(*receive);
   } else if (Data* const cached = sender ? sender->arriving.find(is_next) : nullptr) {
     cached->sender_has_copy = header.has(kFromCopy);
     append(*cached, data);
     if (cached->arrived_bytes < cached->bytes) return;
+    close_if_answered(cached->entry->open_request);
     sender->arriving.erase(*cached);
     bytes_being_fetched_ -= cached->bytes;
     order_.on_data(cached->entry->message);

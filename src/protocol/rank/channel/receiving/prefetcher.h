@@ -71,6 +71,8 @@ class Prefetcher {
     UnexpectedMessage& message;
     Data* data = nullptr;
     bool may_fetch = false;
+    std::uint32_t fetches = 0;               // that have been sent for it
+    std::uint32_t open_request = 0;          // as in a receive, which takes it over
     ListHook<Entry> in_line{}, of_sender{};  // while it waits to be fetched
   };
   struct Pinned {

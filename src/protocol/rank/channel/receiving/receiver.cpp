@@ -97,6 +97,7 @@ bool Receiver::post_postponed() {
 
 void Receiver::start(ReceiveRequest& receive, const ClaimedMessage& message) {
   if (message.id != 0 && claims_.remove(message.envelope.source, message.id)) {
+    receive.open_request = ReceiveRequest::kUnnumbered;  // the copy may not have been made yet
     delivery_.from_senders_copy(receive, message.envelope, message.id);
     if (message.unexpected) release(*message.unexpected);
     return;

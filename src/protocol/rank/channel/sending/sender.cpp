@@ -259,16 +259,17 @@ void Sender::on_accepted(Channel& channel, OutgoingMessage& message) {
 }
 
 void Sender::on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t offset,
-                              std::uint64_t end) {
+                              std::uint64_t end, bool wants_chunk) {
   OutgoingMessage* message = kept_.find(channel, id);
-  if (!message && end == 0 && channel.out.rendezvous.releases_to_come_ > 0) {
+  const bool is_release = end == 0 && !wants_chunk;
+  if (!message && is_release && channel.out.rendezvous.releases_to_come_ > 0) {
     --channel.out.rendezvous.releases_to_come_;
     return;
   }
   require_of_peer(message && message->place == Place::kAwaitingClearToSend && message->accepted &&
                       end <= message->bytes,
                   "clear-to-send for a message that is not awaiting one");
-  if (end == 0) return kept_.finish(channel, *message);
+  if (is_release) return kept_.finish(channel, *message);
   require_of_peer(offset == 0 || (offset < end && message->rendezvous && message->request),
                   "clear-to-send with an impossible offset");
   if (SendRequest* send = message->request) {
@@ -287,7 +288,7 @@ void Sender::on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t 
 void Sender::on_recall(Channel& channel) {
   for (OutgoingMessage* each = channel.out.rendezvous.streaming_.front(); each;
        each = MessageList::next(*each)) {
-    each->recalled = each->is_read_from_program();
+    each->recalled = each->is_read_from_program() && each->request->pulled_bytes > 0;
   }
 }
 

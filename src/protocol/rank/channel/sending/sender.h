@@ -41,12 +41,12 @@ class Sender {
   void on_grant(Channel& channel, const Grant& grant);
   void on_query(Channel& channel, const Query& query);
   void on_take(Channel& channel, std::uint32_t id, bool had_data);
-  void on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t offset,
-                        std::uint64_t end);
+  void on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t offset, std::uint64_t end,
+                        bool wants_chunk);
   void on_invitation(Channel& channel, Invitation invitation) {
     channel.out.rendezvous.invitation_ = invitation;
   }
-  void on_fetch(Channel& channel, std::uint32_t id);
+  void on_fetch(Channel& channel, std::uint32_t id, Tag number);
   void on_recall(Channel& channel);
   void on_fetched(RankId peer, std::uint32_t id);
   void announce_pushes(RankId peer);

@@ -58,15 +58,15 @@ bool Sender::send_pieces(Channel& channel, const OutgoingMessage& message, Packe
   return true;
 }
 
-void Sender::on_fetch(Channel& channel, std::uint32_t id) {
+void Sender::on_fetch(Channel& channel, std::uint32_t id, Tag number) {
   if (!kept_.find(channel, id)) return;
   std::vector<RendezvousState::Progress>& fetched = channel.out.rendezvous.fetched_;
   const auto earlier = std::ranges::find(fetched, id, &RendezvousState::Progress::id);
   if (earlier == fetched.end()) {
-    fetched.push_back({id});
+    fetched.push_back({id, number});
   } else {
     SLUICE_MARK("prefetch: a message was fetched again before it had left");
-    earlier->sent_bytes = 0;
+    *earlier = {id, number};
   }
   channels_.note_output(channel);
 }
@@ -79,7 +79,8 @@ bool Sender::send_fetched(Channel& channel) {
     if (!message || message->place != Place::kAwaitingClearToSend) return true;
     // A receive may have matched it by now, and this rank's program waits for the release.
     const PacketHeader header{.kind = PacketKind::kFetched,
-                              .urgency = message->request ? Urgency::kUrgent : Urgency::kNormal};
+                              .urgency = message->request ? Urgency::kUrgent : Urgency::kNormal,
+                              .tag = next.fetch_number};
     return send_pieces(channel, *message, header, next.sent_bytes, message->bytes);
   });
   fetched.erase(fetched.begin(), unfinished);

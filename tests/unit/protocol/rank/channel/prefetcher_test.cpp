@@ -283,6 +283,20 @@ TEST_F(CollectorWithAStalledSender, AWildcardTakesDataThatHasComeAndKeepsEachSen
   receive();
 }
 
+TEST_F(CollectorWithAStalledSender, AReceiveThatNeedsNoDataOutlastsTheFetchOfIt) {
+  round_trip();
+  ReceiveRequest empty{.pattern = {.source = 5}};
+  sides_[0].endpoint.start(empty);
+  round_trip();
+  EXPECT_FALSE(empty.done);
+  stalled = nullptr;
+  for (int i = 0; i < 2; ++i) round_trip();
+  ASSERT_TRUE(empty.done);
+  const std::size_t read_so_far = sides_[5].bytes_filled_by_port;
+  round_trip();
+  EXPECT_EQ(sides_[5].bytes_filled_by_port, read_so_far);
+}
+
 TEST_F(CollectorWithAStalledSender, WhatAProbeHasFoundIsNotPassed) {
   EXPECT_EQ(probed_sender(), 5);
   send_from_all(1, kLong);
