@@ -5,9 +5,10 @@
 // message at any time. So the receive is told which sender to name.
 #pragma once
 
-#include <algorithm>
+#include <array>
+#include <map>
 #include <optional>
-#include <vector>
+#include <set>
 
 #include "protocol/common/envelope.h"
 
@@ -16,89 +17,66 @@ namespace sluice {
 struct Sighting {
   Pattern probed;
   Envelope envelope;
-  std::uint32_t id = 0;      // while it is in the backlog
-  std::uint32_t rivals = 0;  // posted receives that may yet take it
+  std::uint32_t id = 0;  // while it is in the backlog
 
   bool answers(const Pattern& pattern) const {
     return pattern.source == kAnySource && probed.covers(pattern) && pattern.fits(envelope);
   }
 };
 
-// Each one's message is its sender's earliest unmatched one with that tag.
+// Each one's message is its sender's earliest unmatched one with that tag. It is kept until that
+// message is matched or cancelled, and there is at most one for each pattern. So only two can
+// answer a receive: that of its tag, and that of any tag.
+//
+// A sighting's *rivals* are the posted receives that may yet take its message.
 class Sightings {
  public:
-  Sightings() { sightings_.reserve(kMost); }
-
-  void add(const Sighting& sighting) {
-    ++revision_;
-    if (sightings_.size() == kMost) sightings_.erase(sightings_.begin());
-    sightings_.push_back(sighting);
-  }
+  // It has no rival yet, and has superseded the last one with its pattern.
+  void add(const Sighting& sighting);
 
   // One whose message is its sender's earliest for this pattern, if that names no sender. Of
   // several, only the oldest counts, since that is what a probe has reported.
-  std::optional<Sighting> find(const Pattern& pattern) const {
-    const Sighting* const oldest = oldest_for(pattern);
-    return oldest && oldest->rivals == 0 ? std::optional(*oldest) : std::nullopt;
-  }
+  std::optional<Sighting> find(const Pattern& pattern) const;
   // Whether find() has no answer only because posted receives have yet to get their messages.
-  bool is_contested(const Pattern& pattern) const {
-    const Sighting* const oldest = oldest_for(pattern);
-    return oldest && oldest->rivals > 0;
-  }
+  bool is_contested(const Pattern& pattern) const;
   // A probe does not wait for those. It takes a later one, which supersedes them.
-  std::optional<Sighting> find_for_probe(const Pattern& pattern) {
-    if (pattern.source != kAnySource) return std::nullopt;
-    const auto answers = [&](const Sighting& each) { return each.answers(pattern); };
-    const auto found = std::ranges::find_if(
-        sightings_, [&](const Sighting& each) { return each.rivals == 0 && answers(each); });
-    if (found == sightings_.end()) return std::nullopt;
-    const Sighting answer = *found;
-    ++revision_;
-    sightings_.erase(std::remove_if(sightings_.begin(), found, answers), found);
-    return answer;
-  }
+  std::optional<Sighting> find_for_probe(const Pattern& pattern);
 
   // For a receive that is not aimed at one.
   void on_posted(const Pattern& pattern) {
-    for (Sighting& each : sightings_) each.rivals += pattern.fits(each.envelope);
+    if (!empty()) count_posted(pattern, 1);
   }
   void on_unposted(const Pattern& pattern) {
     ++revision_;
-    for (Sighting& each : sightings_) each.rivals -= pattern.fits(each.envelope);
+    if (!empty()) count_posted(pattern, -1);
   }
   // A probe has got another answer while these had rivals.
-  void supersede(const Pattern& probed) {
-    ++revision_;
-    std::erase_if(sightings_, [&](const Sighting& each) { return each.answers(probed); });
-  }
+  void supersede(const Pattern& probed);
   // A sender's earliest message with its tag has been matched, or has left the pool.
-  void forget(const Envelope& gone) {
-    ++revision_;
-    const Pattern same{gone.source, gone.context, gone.tag};
-    std::erase_if(sightings_, [&](const Sighting& each) { return same.fits(each.envelope); });
-  }
-  void forget(RankId source, std::uint32_t id) {
-    ++revision_;
-    std::erase_if(sightings_, [&](const Sighting& each) {
-      return each.envelope.source == source && each.id == id;
-    });
-  }
-  bool empty() const { return sightings_.empty(); }
+  void forget(const Envelope& gone);
+  void forget(RankId source, std::uint32_t id);
+  bool empty() const { return entries_.empty(); }
   // It changes whenever a pattern may have ceased to be contested.
   std::uint64_t revision() const { return revision_; }
 
  private:
-  static constexpr std::size_t kMost = 1024;
+  struct Entry : Sighting {
+    std::uint64_t added_at = 0;      // a revision
+    std::int64_t posted_before = 0;  // what posted_for() gave then
+  };
 
-  const Sighting* oldest_for(const Pattern& pattern) const {
-    if (pattern.source != kAnySource) return nullptr;
-    const auto found = std::ranges::find_if(
-        sightings_, [&](const Sighting& each) { return each.answers(pattern); });
-    return found == sightings_.end() ? nullptr : &*found;
-  }
+  // The older first, and null for those that are missing.
+  std::array<const Entry*, 2> answers_to(const Pattern& pattern) const;
+  bool has_rivals(const Entry& entry) const;
+  std::int64_t posted_for(const Envelope& envelope) const;
+  void count_posted(const Pattern& pattern, int change);
+  void erase(const Entry& entry);
 
-  std::vector<Sighting> sightings_;  // oldest first
+  std::map<Pattern, Entry> entries_;
+  std::set<std::tuple<RankId, std::uint32_t, Pattern>> by_message_;
+  // How the number of posted receives has changed since there was no sighting. Counting them in
+  // each sighting would make a receive of any tag visit all.
+  std::map<Pattern, std::int64_t> posted_;
   std::uint64_t revision_ = 0;
 };
 
