@@ -40,6 +40,7 @@ class MatchingCheck {
       check_causality(id, index);
       check_no_earlier_message(id, index);
       check_no_earlier_receive(id, index);
+      check_not_starved(id, index);
     }
     for (const ProbeEntry& probe : ledger_.probes[rank_]) check_probe(probe);
   }
@@ -141,6 +142,25 @@ class MatchingCheck {
       if (const auto other = message_of_[earlier]) expect_closed(earlier, sent(*other).started);
       if (receives_[earlier].cancelled) expect_closed(earlier, receives_[earlier].cancel_called);
     }
+  }
+
+  // Receives from any source may let only so many later arrivals pass a long message. A push can
+  // come before its packet, so only eager messages are sure to have come later.
+  void check_not_starved(MessageId id, std::size_t index) const {
+    const Arrivals& arrivals = ledger_.arrivals[rank_];
+    const auto arrived = arrivals.rendezvous.find({envelope(id).source, receives_[index].id});
+    if (arrived == arrivals.rendezvous.end()) return;
+    std::size_t passed = 0;
+    for (std::size_t earlier = 0; earlier < index; ++earlier) {
+      const ReceiveEntry& receive = receives_[earlier];
+      const std::optional<MessageId> other = message_of_[earlier];
+      if (!other || !receive.was_open_to_all || !receive.pattern.fits(envelope(id))) continue;
+      const auto later = arrivals.eager.find({envelope(*other).source, sent(*other).serial});
+      passed += later != arrivals.eager.end() && later->second > arrived->second;
+    }
+    SIM_EXPECT(passed <= arrivals.most_passing,
+               "P2: message {} starved at rank {}, where {} passed it and only {} may", id, rank_,
+               passed, arrivals.most_passing);
   }
 
   // A probe reports what a receive posted at that moment would get from that source.

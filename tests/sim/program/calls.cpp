@@ -53,6 +53,7 @@ Calls::Send& Calls::send(MessageId id) {
            {message.destination, envelope.context, envelope.tag, memory.buffer(), message.mode}});
   world_.ledger.sends[id].started = world_.ledger.tick();
   rank_.endpoint().start(send.request);
+  world_.ledger.sends[id].serial = send.request.message.serial;
   end_call();
   return send;
 }
@@ -192,6 +193,8 @@ void Calls::record(const Receive& receive) {
   entry.done = world_.ledger.tick();
   entry.cancelled = request.cancelled;
   entry.envelope = request.matched;
+  entry.id = request.id;
+  entry.was_open_to_all = !receive.was_claimed && request.entry.pattern.source == kAnySource;
   const std::uint64_t bytes = request.cancelled ? 0 : request.matched.bytes;
   entry.data = receive.memory->reclaim(std::min(bytes, entry.capacity));
   if (!request.cancelled)

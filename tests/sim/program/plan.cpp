@@ -28,6 +28,10 @@ class Planner {
                               &Planner::add_collectives}))();
       if (!summers_.empty()) add_sums();
     }
+    const bool pool_is_roomy =
+        scenario_.job.pool_bytes >=
+        8 * SlotArena::slots_for(scenario_.max_payload) * SlotArena::kFootprint;
+    if (pool_is_roomy && Random(random_).fork().percent(40)) add_long_among_short();
     plan_.long_computer = any_rank();
     plan_.long_compute_round = random_.below(plan_.rounds.size());
     return std::move(plan_);
@@ -109,6 +113,27 @@ class Planner {
     for (std::uint64_t count = bulk_ * random_.spread(8, 120); count > 0; --count) {
       const RankId source = random_.one_of(senders);
       add_message(source, random_.one_of(collectors_)).cancels = random_.percent(cancel_percent_);
+    }
+  }
+
+  // A collector takes whatever comes. Short messages from nearby arrive while the data of long ones
+  // from afar is being fetched.
+  void add_long_among_short() {
+    const RankId collector = random_.one_of(collectors_);
+    const JobShape& shape = scenario_.job.shape;
+    Round& round = begin_round();
+    round.manner = {.order = Manner::Order::kAsSent,
+                    .any_source = 100,
+                    .any_tag = 100,
+                    .lateness = random_.spread(100us, 20ms)};
+    round.pace = random_.spread(1us, 200us);
+    for (std::uint64_t count = random_.spread(40, 160); count > 0; --count) {
+      const RankId source = random_.percent(60) ? collector : any_rank();
+      Envelope& envelope = add_message(source, collector).envelope;
+      const bool is_far = shape.node_of(source) != shape.node_of(collector);
+      envelope.context = 0;
+      envelope.bytes =
+          is_far ? scenario_.max_payload + 1 : std::min<std::size_t>(8, scenario_.max_payload);
     }
   }
 

@@ -19,7 +19,8 @@ CollectorLimits choose_collector_limits(std::size_t max_payload, Random random) 
           .least_waiting_senders = random.spread(1, 4),
           .longest_from_few = random.spread(max_payload, 16 * max_payload),
           .longest_prefetched = random.spread(max_payload, 64 * max_payload),
-          .bytes_ahead = random.spread(1, 16 * max_payload)};
+          .bytes_ahead = random.spread(1, 16 * max_payload),
+          .most_passing = random.spread(1, 32)};
 }
 
 }  // namespace
@@ -52,6 +53,8 @@ EndpointConfig Rank::endpoint_config() {
     memory.assign((bytes + 7) / 8, 0xdededededededede);
     return std::as_writable_bytes(std::span(memory)).first(bytes);
   };
+  const CollectorLimits collector = choose_collector_limits(scenario.max_payload, random_.fork());
+  world_.ledger.arrivals[self_].most_passing = collector.most_passing;
   return {.self = self_,
           .ranks = scenario.job.shape.ranks,
           .recovery = scenario.job.recovery,
@@ -64,7 +67,7 @@ EndpointConfig Rank::endpoint_config() {
           .channels_never_retired = scenario.search.cached_patterns % 4,
           .connections = scenario.has_connections ? &connections_ : nullptr,
           .bulk = scenario.bulk,
-          .collector = choose_collector_limits(scenario.max_payload, random_.fork()),
+          .collector = collector,
           .rdma = {.device = scenario.rdma.is_used ? &rdma_ : nullptr,
                    .privacy = scenario.job.privacy,
                    .limits = scenario.rdma.limits},
@@ -183,7 +186,15 @@ bool Rank::make_progress(FunctionRef<bool()> has_enough) {
 
 void Rank::take(const Packet& packet) {
   SIM_TRACE(world_.timeline, "rank {} takes {}", self_, describe_packet(packet));
-  endpoint_.on_packet(packet.header, packet.landed.empty() ? packet.payload : packet.landed);
+  const PacketHeader& header = packet.header;
+  const bool is_message = header.kind == PacketKind::kMessage && !header.has(kCollectiveLane);
+  const std::uint64_t rejected = is_message ? counters().messages_rejected : 0;
+  endpoint_.on_packet(header, packet.landed.empty() ? packet.payload : packet.landed);
+  if (!is_message || counters().messages_rejected != rejected) return;
+  Arrivals& arrivals = world_.ledger.arrivals[self_];
+  (header.has(kRendezvous) ? arrivals.rendezvous[{header.source, header.id}]
+                           : arrivals.eager[{header.source, header.serial()}]) =
+      world_.ledger.tick();
 }
 
 bool Rank::send_what_is_due() {

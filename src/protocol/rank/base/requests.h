@@ -72,7 +72,7 @@ struct UnexpectedMessage {
   ListHook<UnexpectedMessage> in_lane;
   Envelope envelope;
   std::uint64_t address = 0;      // of the data: in its sender's memory, or where it is pinned
-  std::uint64_t serial : 62 = 0;  // of an eager message, if it bore one
+  std::uint64_t serial : 62 = 0;  // that an eager message bore, or when one that lacks data came
   bool lags : 1 = false;          // see WildcardOrder for these two
   bool lacks_data : 1 = false;
   std::uint32_t id = 0;  // not 0: the data is still with its sender

@@ -24,6 +24,8 @@ struct CollectorLimits {
   std::size_t longest_prefetched = 8 * kMiB;
   // How far arrivals may run ahead of their receives, and still be copied only once.
   std::size_t bytes_ahead = 16 * kMiB;
+  // How many later arrivals may pass a message whose data has yet to be fetched.
+  std::size_t most_passing = 4096;
 };
 
 }  // namespace sluice

@@ -22,7 +22,8 @@ class Matcher {
   Matcher(const EndpointConfig& config, Port& port, Channels& channels)
       : channels_(channels),
         pool_(config.pool),
-        payloads_(pool_, port, config.collector.bytes_ahead) {}
+        payloads_(pool_, port, config.collector.bytes_ahead),
+        unexpected_{WildcardOrder(config.collector.most_passing), WildcardOrder()} {}
 
   void post(PostedEntry& entry);
   void unpost(PostedEntry& entry) {

@@ -59,8 +59,12 @@ void Prefetcher::forget_if_idle(RankId sender) {
 }
 
 // The margin is for the short messages that come meanwhile, which would otherwise push data out.
+std::uint64_t Prefetcher::slots_to_fetch(std::uint64_t bytes) const {
+  return SlotArena::slots_for(bytes) + pool_.capacity() / 16;
+}
+
 bool Prefetcher::has_room_for(std::uint64_t bytes) const {
-  return SlotArena::slots_for(bytes) + pool_.capacity() / 16 <= pool_.unallocated();
+  return slots_to_fetch(bytes) <= pool_.unallocated();
 }
 
 Prefetcher::Data& Prefetcher::allocate(RankId sender, std::uint32_t id, std::uint64_t bytes) {
@@ -226,7 +230,9 @@ void Prefetcher::on_stored(UnexpectedMessage& message, ConstBytes end, bool may_
   }
   if (!entry.may_fetch) return;
   join_line(entry, false);
-  if (role_.is_collector()) order_.await_data(message);
+  // While messages fill the pool, no wait would bring its data.
+  const bool will_have_room = slots_to_fetch(envelope.bytes) <= pool_.free();
+  if (role_.is_collector() && will_have_room) order_.await_data(message);
 }
 
 bool Prefetcher::deliver(ReceiveRequest& receive, UnexpectedMessage& message) {

@@ -103,6 +103,7 @@ class Prefetcher {
   void join_line(Entry& entry, bool is_first);
   void leave_line(Entry& entry);
   void forget_if_idle(RankId sender);
+  std::uint64_t slots_to_fetch(std::uint64_t bytes) const;
   bool has_room_for(std::uint64_t bytes) const;
   Data& allocate(RankId sender, std::uint32_t id, std::uint64_t bytes);
   void append(Data& data, ConstBytes piece);

@@ -14,12 +14,17 @@ bool follows_lagging(const UnexpectedMessage& message) {
 void WildcardOrder::push_back_amid_lagging(UnexpectedMessage& message) {
   message.lags = follows_lagging(message);
   (message.lags ? lagging_ : prompt_).push_back(message);
-  // Only now, since catching up may reach this very message.
-  if (++passed_oldest_ >= kMostPassing) on_data(*lagging_.front());
+  // Only now, since catching up may reach this very message. The oldest always lacks its data.
+  ++arrivals_;
+  while (lagging_.front() && arrivals_ - lagging_.front()->serial >= most_passing_) {
+    SLUICE_MARK("receive: a message had been passed often enough");
+    on_data(*lagging_.front());
+  }
 }
 
 void WildcardOrder::await_data(UnexpectedMessage& message) {
   message.lacks_data = true;
+  message.serial = arrivals_;
   if (message.lags) return;
   prompt_.erase(message);
   message.lags = true;
@@ -46,7 +51,6 @@ UnexpectedMessage* WildcardOrder::earliest_lagging_for(const Pattern& pattern) {
 }
 
 void WildcardOrder::leave_lagging(UnexpectedMessage& message) {
-  if (&message == lagging_.front()) passed_oldest_ = 0;
   lagging_.erase(message);
   message.lags = false;
 }

@@ -1,6 +1,7 @@
 // The order in which receives from any source get one lane's messages in the pool.
 #pragma once
 
+#include "protocol/rank/channel/collector_limits.h"
 #include "protocol/rank/channel/receiving/arrival_queue.h"
 
 namespace sluice {
@@ -8,14 +9,16 @@ namespace sluice {
 // It is that of their arrival, with one exception. A receive that took an envelope whose data is
 // still being fetched would wait, while all that arrives meanwhile fills the pool. So such a
 // message *lags* until its data has come, and its sender's later messages lag behind it. Other
-// senders' messages pass them, which MPI allows.
+// senders' messages pass them, which MPI allows. But each message ceases to lag once
+// `most_passing` have arrived after it, so that no sender starves.
 //
 // A sender's messages that do not lag are always its oldest, and a message that has ceased to lag
 // joins the end of the others. So what a probe has found stays the earliest for its pattern.
 class WildcardOrder {
  public:
-  // How many may pass the oldest that lags.
-  static constexpr int kMostPassing = 4096;
+  explicit WildcardOrder(std::uint64_t most_passing = kMostPassing) : most_passing_(most_passing) {}
+
+  static constexpr int kMostPassing = CollectorLimits{}.most_passing;
 
   // Both are called while the message is in its channel's queue.
   void push_back(UnexpectedMessage& message) {
@@ -44,7 +47,8 @@ class WildcardOrder {
 
   ArrivalQueue prompt_;
   ArrivalQueue lagging_;
-  int passed_oldest_ = 0;
+  std::uint64_t most_passing_;
+  std::uint64_t arrivals_ = 0;  // while any message lagged
 };
 
 }  // namespace sluice

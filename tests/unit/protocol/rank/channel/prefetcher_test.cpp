@@ -317,6 +317,21 @@ TEST_F(CollectorWithAStalledSender, ItIsNotPassedForEver) {
   EXPECT_LT(passed, 5'000);
 }
 
+TEST_F(Collector, NothingPassesAMessageWhoseDataHasNoRoom) {
+  start_job(5, 2 * kMiB);
+  senders_ = 4;
+  invite_senders();
+  send_from_all(50, 8 * kKiB);
+  round_trip();
+  send(5, 400 * kKiB, SendMode::kNonblocking);
+  round_trip();
+  send(1, 8);
+  round_trip();
+  stalled = &sides_[5];
+  receive_all(50);
+  EXPECT_EQ(sides_[0].endpoint.probe({}).value().source, 5);
+}
+
 TEST_F(Collector, FetchingLeavesRoomForWhatComesUnasked) {
   start_job(5, 4 * kMiB);
   senders_ = 4;

@@ -62,6 +62,20 @@ TEST_F(WildcardOrders, AMessageIsPassedOnlySoOftenWhoeverSendsTheNext) {
   }
 }
 
+TEST_F(WildcardOrders, ThatLimitHoldsForEachOfManyThatLag) {
+  constexpr int kSlow = 50;
+  for (int i = 0; i < kSlow; ++i) order.await_data(arrive(i % 2));
+  int passed = 0;
+  while (!channels[0].empty() || !channels[1].empty()) {
+    UnexpectedMessage& quick = arrive(2);
+    while (UnexpectedMessage* const next = earliest()) {
+      take(*next);
+      if (next == &quick) break;
+    }
+    ASSERT_LE(++passed, WildcardOrder::kMostPassing + 1);
+  }
+}
+
 // Bursts are long enough for the limit on passing.
 TEST_F(WildcardOrders, KeepEachSendersOrderAndWhatAProbeHasFound) {
   std::minstd_rand random(1);
