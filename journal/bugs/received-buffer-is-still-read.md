@@ -10,6 +10,8 @@ The tester saw that with a fetch whose data had been dropped, when the receive t
 **The same mistake elsewhere.** The simulator now closes the pages of a send's buffer when its message has been received. That failed 73 of 12,000 seeds:
 31 read the buffer, and in 42 an RDMA read that had been given up was still running. By reading, a second fetch and a truncated receive had the flaw too.
 
+The check was at first too strict in 2 of 100,000 seeds, whose sender was frozen inside the call that starts the send. The buffer is not the program's until that returns.
+
 **Fix.** A receive with such an open request ends with a chunk, which is empty if no data is missing. The sender lets go of the buffer as it sends its last chunk.
 Fetches are numbered, so that a message that is fetched again after a drop needs no further round trip.
 

@@ -169,6 +169,7 @@ void Calls::on_received(RankId receiver, const ReceiveRequest& receive, const By
         request.data.bytes != receive.matched.bytes || request.tag != receive.matched.tag) {
       continue;
     }
+    if (world_.ledger.sends[send.id].serial == 0) continue;  // it is frozen in the starting call
     const bool is_it =
         data.size() >= kTellingBytes
             ? data == content_of(send.id, data.size())
