@@ -28,12 +28,14 @@ class Planner {
                               &Planner::add_collectives}))();
       if (!summers_.empty()) add_sums();
     }
-    const bool pool_is_roomy =
-        scenario_.job.pool_bytes >=
-        8 * SlotArena::slots_for(scenario_.max_payload) * SlotArena::kFootprint;
-    if (pool_is_roomy && Random(random_).fork().percent(40)) add_long_among_short();
     plan_.long_computer = any_rank();
     plan_.long_compute_round = random_.below(plan_.rounds.size());
+    // It comes last and uses up no numbers, so that the rest of a seed's run stays as it is.
+    const Random rest = std::exchange(random_, Random(random_).fork());
+    const std::uint64_t pool_slots = scenario_.job.pool_bytes / SlotArena::kFootprint;
+    if (pool_slots >= 8 * SlotArena::slots_for(scenario_.max_payload) && random_.percent(40))
+      add_long_among_short();
+    random_ = rest;
     return std::move(plan_);
   }
 
