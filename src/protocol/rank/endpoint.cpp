@@ -308,6 +308,7 @@ Time Endpoint::now() const { return parts_->channels.port().now(); }
 
 Time Endpoint::deadline() const {
   return std::min({parts_->receiver.deadline(), parts_->paths.deadline(),
+                   parts_->sender.kept().deadline(),
                    parts_->fabric ? parts_->fabric->deadline() : kNever});
 }
 

@@ -56,7 +56,7 @@ struct OutgoingMessage {
   bool rendezvous : 1 = false;
   bool accepted : 1 = false;  // the receiver has its envelope, or has taken it
   bool recalled : 1 = false;  // its receiver would rather fetch the rest than have it in chunks
-  bool has_run_ahead : 1 = false;             // of a copy: it lies outside the send area
+  bool has_run_ahead : 1 = false;             // of a copy: a collector has invited it
   Invitation invitation = Invitation::kNone;  // that it follows; then no path may read it
 
   TagKey tag_key() const { return {context, tag}; }

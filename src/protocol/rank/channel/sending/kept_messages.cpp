@@ -39,7 +39,6 @@ SendObstacle worst_obstacle_in_backlog(const SendQueue& queue) {
 KeptMessages::KeptMessages(const EndpointConfig& config, Channels& channels)
     : channels_(channels),
       arena_(config.send_area),
-      run_ahead_bytes_(config.send_area.size() / 4),
       last_id_(config.counter_origin),
       is_counted_(config.ranks) {}
 
@@ -52,36 +51,25 @@ bool KeptMessages::spare_copy_fits(const SendRequest& send) const {
   return arena_.used() + SlotArena::slots_for(send.data.bytes) <= arena_.capacity() / 4;
 }
 
-bool KeptMessages::run_ahead_copy_fits(const SendRequest& send) try {
-  if (!run_ahead_arena_) {
-    run_ahead_memory_ = std::make_unique_for_overwrite<std::byte[]>(run_ahead_bytes_);
-    run_ahead_arena_.emplace(Bytes(run_ahead_memory_.get(), run_ahead_bytes_));
-  }
-  return SlotArena::slots_for(send.data.bytes) <= run_ahead_arena_->free();
-} catch (const std::bad_alloc&) {
-  return false;  // the send then waits for its receive
-}
-
 [[gnu::flatten]] OutgoingMessage& KeptMessages::make_copy(SendRequest& send) {
   const Buffer& data = send.data;
   SlotIndex chain = kNoSlot;
   OutgoingMessage* copy = send.room_for_copy;
   DeferredCopies& deferred = channels_.deferred_copies();
   const DeferredCopies::Pieces in_outbox = deferred.latest_of(send.message.serial);
-  const bool runs_ahead = send.message.invitation != Invitation::kNone && !send.cancelling;
-  if (runs_ahead || copy_fits(send)) {
-    SlotArena& arena = runs_ahead ? *run_ahead_arena_ : arena_;
-    chain = arena.allocate(send.data.bytes);
-    arena.for_each_piece(chain, send.data.bytes, [&](std::uint64_t offset, Bytes piece) {
+  if (copy_fits(send)) {
+    chain = arena_.allocate(send.data.bytes);
+    arena_.for_each_piece(chain, send.data.bytes, [&](std::uint64_t offset, Bytes piece) {
       deferred.copy(in_outbox, data, offset, piece);
     });
-    copy = &(new (arena.head(chain)) Head{send.message, in_outbox.first})->message;
+    copy = &(new (arena_.head(chain)) Head{send.message, in_outbox.first})->message;
   } else {
     SLUICE_CHECK(copy);
     copy = new (copy) OutgoingMessage(send.message);
     data.read(0, {reinterpret_cast<std::byte*>(send.room_for_copy + 1), send.data.bytes});
   }
-  copy->has_run_ahead = runs_ahead;
+  copy->has_run_ahead = send.message.invitation != Invitation::kNone && !send.cancelling;
+  copies_ahead_ += copy->has_run_ahead;
   return describe_copy(*copy, chain);
 }
 
@@ -161,7 +149,18 @@ bool KeptMessages::copy_waiting() {
     waiting_.erase(*send);
     copy(*send);
   }
+  renew_deadline();
   return waiting_.size() != before;
+}
+
+void KeptMessages::renew_deadline() {
+  constexpr Duration kLookInterval = std::chrono::milliseconds(20);
+  if (waiting_.empty() || copies_ahead_ == 0) {
+    deadline_ = kNever;
+  } else if (const Time now = channels_.port().now(); deadline_ == kNever || now >= deadline_) {
+    SLUICE_MARK("send: waited for room that a long message's copy had");
+    deadline_ = now + kLookInterval;
+  }
 }
 
 void KeptMessages::read(const OutgoingMessage& message, std::uint64_t offset, Bytes out) const {
@@ -173,8 +172,7 @@ void KeptMessages::read(const OutgoingMessage& message, std::uint64_t offset, By
     return;
   }
   channels_.deferred_copies().complete(deferred_pieces_of(copy));
-  const SlotArena& arena = copy.has_run_ahead ? *run_ahead_arena_ : arena_;
-  arena.for_each_piece(copy.copy, offset + out.size(), [&](std::uint64_t at, Bytes piece) {
+  arena_.for_each_piece(copy.copy, offset + out.size(), [&](std::uint64_t at, Bytes piece) {
     if (at + piece.size() <= offset) return;
     const std::uint64_t from = std::max(at, offset);
     std::ranges::copy(piece.subspan(from - at), out.data() + (from - offset));
@@ -229,7 +227,7 @@ void KeptMessages::finish(Channel& channel, OutgoingMessage& message) {
 
 void KeptMessages::release(OutgoingMessage& copy) {
   if (!copy.is_in_lent_room()) channels_.deferred_copies().cancel(deferred_pieces_of(copy));
-  if (copy.has_run_ahead) return run_ahead_arena_->release(copy.copy);
+  copies_ahead_ -= copy.has_run_ahead;
   if (!copy.is_in_lent_room()) return arena_.release(copy.copy);
   copy.place = OutgoingMessage::Place::kFinished;
 }

@@ -1,8 +1,6 @@
 // The memory and the ids of the messages that a sender still keeps.
 #pragma once
 
-#include <memory>
-#include <optional>
 #include <unordered_map>
 #include <vector>
 
@@ -28,12 +26,10 @@ class KeptMessages {
   KeptMessages(const EndpointConfig& config, Channels& channels);
 
   bool copy_fits(const SendRequest& send) const;
-  // For a copy that only spares its send a round trip. Those take no more than a little of the
-  // room.
+  // For a copy that no promise asks for: that of a nonblocking send, a push, or a long message to a
+  // collector. Together those take at most a quarter of the room, and leave blocking sends the
+  // rest.
   bool spare_copy_fits(const SendRequest& send) const;
-  // For a long message to a collector. Such a copy stays until its receive, which may be late, and
-  // must not hold up blocking sends meanwhile. So these have room of their own, a quarter as large.
-  bool run_ahead_copy_fits(const SendRequest& send);
   // Puts a copy in the place of the request's message, and completes the request.
   void copy(SendRequest& send) { replace_by(make_copy(send), send); }
   // Only the first step of that. The copy is in no queue.
@@ -57,6 +53,8 @@ class KeptMessages {
   void stop_waiting(SendRequest& send) { waiting_.exclude(send); }
   bool has_waiting() const { return !waiting_.empty(); }
   bool copy_waiting();
+  // A collector's release of a copy wakes nobody. So a send that waits for its room looks by then.
+  Time deadline() const { return has_waiting() ? deadline_ : kNever; }
 
   void read(const OutgoingMessage& message, std::uint64_t offset, Bytes out) const;
 
@@ -86,12 +84,12 @@ class KeptMessages {
   OutgoingMessage& describe_copy(OutgoingMessage& copy, SlotIndex chain);
   void replace_by(OutgoingMessage& copy, SendRequest& send);
   void release(OutgoingMessage& copy);
+  void renew_deadline();
 
   Channels& channels_;
   SlotArena arena_;
-  const std::size_t run_ahead_bytes_;
-  std::unique_ptr<std::byte[]> run_ahead_memory_;  // touched only as far as it has been needed
-  std::optional<SlotArena> run_ahead_arena_;
+  std::size_t copies_ahead_ = 0;
+  Time deadline_ = kNever;
   IntrusiveList<SendRequest, &SendRequest::waiting_for_copy> waiting_;
   ById by_id_;
   ById::node_type reserved_id_;

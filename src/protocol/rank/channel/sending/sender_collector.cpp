@@ -24,8 +24,7 @@ Invitation Sender::invitation_for(const Channel& channel, const SendRequest& sen
 }
 
 bool Sender::can_run_ahead(const SendRequest& send) {
-  return send.mode != SendMode::kSynchronous && !send.is_buffered &&
-         kept_.run_ahead_copy_fits(send);
+  return send.mode != SendMode::kSynchronous && !send.is_buffered && kept_.spare_copy_fits(send);
 }
 
 // The envelope takes as much as it can, since that part can go straight into a posted receive.

@@ -212,11 +212,36 @@ TEST_F(Collector, AMessageCanBeCancelledAfterItsDataHasCome) {
   EXPECT_FALSE(sides_[0].endpoint.probe({}));
 }
 
-TEST_F(Collector, CopiesOfLongMessagesLeaveTheSendLimitToBlockingSends) {
+// Nothing is passed on, so each send that is done has a copy.
+TEST_F(Collector, AllCopiesFitTheSendLimitAndLeaveThreeQuartersToBlockingSends) {
+  constexpr std::size_t kLimit = 8 * kMiB, kShort = 60'000;
+  const auto room_for = [](std::size_t bytes) {
+    return SlotArena::slots_for(bytes) * SlotArena::kFootprint;
+  };
   start_job(4, 16 * kMiB);
   invite_senders();
-  for (int i = 0; i < 15; ++i) EXPECT_TRUE(send(1, kLong).done);
-  for (int i = 0; i < 130; ++i) ASSERT_TRUE(send(1, 60'000).done) << i;  // 7.6 of 8 MiB
+  const std::array<std::size_t, 4> long_sizes{0, kMaxPayload + 1, kLong, kMiB};
+  for (RankId sender = 1; sender <= 4; ++sender) {
+    const std::size_t bytes = long_sizes[sender - 1];
+    std::size_t of_long = 0, of_short = 0;
+    while (bytes > 0 && send(sender, bytes).done) of_long += room_for(bytes);
+    while (send(sender, kShort).done) of_short += room_for(kShort);
+    EXPECT_EQ(of_long > 0, bytes > 0);
+    EXPECT_LE(of_long, kLimit / 4);
+    EXPECT_LE(of_long + of_short, kLimit) << bytes;
+    EXPECT_GT(of_long + of_short + room_for(kShort), kLimit) << bytes;
+    EXPECT_EQ(sides_[sender].endpoint.counters().send_copy_peak_bytes, of_long + of_short);
+  }
+}
+
+TEST_F(Collector, ASendThatWaitsForTheRoomOfALongCopyLooksForItsRelease) {
+  start_job(4, 16 * kMiB);
+  invite_senders();
+  ASSERT_TRUE(send(1, kLong).done);
+  while (send(1, 60'000).done) {
+  }
+  sides_[1].endpoint.pump();
+  EXPECT_NE(sides_[1].endpoint.deadline(), kNever);
 }
 
 TEST_F(Collector, ARankThatSendsAsMuchInvitesNobody) {
