@@ -327,6 +327,9 @@ class PacketRing {
   // room, so that either it sees such a writer or that writer sees the room.
   void publish_pops() { head_.store(head_.load(std::memory_order_relaxed)); }
   bool is_half_empty() const { return !holds_more_than(readers_size_.load() / 2); }
+  bool is_mostly_empty() const {
+    return !exceeds(tail_.load(), head_.load(), kCells / 4, readers_size_.load() / 4);
+  }
   // Or more than half of its cells. Anyone may ask, for a hint.
   bool holds_more_than(std::uint32_t bytes) const {
     return exceeds(tail_.load(), head_.load(), kCells / 2, bytes);

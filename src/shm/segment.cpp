@@ -154,6 +154,14 @@ void Segment::await_room(std::int32_t index, std::optional<std::int32_t> writer)
   if (!has_waiters.load()) has_waiters.store(true);
 }
 
+// A brisk reader wakes the waiters once its inbox is half empty. Those that try again in every call
+// would take each bit of room as it came free, so that it never was.
+bool Segment::awaits_turn(std::int32_t index, std::int32_t writer) const {
+  return board(index).inbox_has_waiters.load() &&
+         (inbox_waiters(index)[writer / 64].load() >> writer % 64 & 1) != 0 &&
+         writers_hold_back(index) && !inbox(index).is_mostly_empty();
+}
+
 std::optional<PacketRing::Reservation> Segment::reserve(std::int32_t index,
                                                         std::optional<std::int32_t> writer,
                                                         std::size_t payload_bytes,
@@ -162,6 +170,8 @@ std::optional<PacketRing::Reservation> Segment::reserve(std::int32_t index,
   // been lent to more of the same.
   constexpr std::uint32_t kNearOverflowBytes = 256 * kKiB;
   static_assert(kNearOverflowBytes >= 2 * kMaxPayload, "an empty ring must take any packet");
+  if (writer && awaits_turn(index, *writer)) [[unlikely]]
+    return std::nullopt;
   RankBoard& owner = board(index);
   const std::uint32_t usable_bytes =
       owner.nears_overflow.load(std::memory_order_relaxed) ? kNearOverflowBytes : ring_bytes_;

@@ -377,6 +377,8 @@ class Segment {
   // retried.
   std::optional<PacketRing::Reservation> reserve_for_lane(std::int32_t index, int slot,
                                                           std::size_t payload_bytes) const;
+  // Whether a writer that has found the inbox full must still leave its room to others.
+  bool awaits_turn(std::int32_t index, std::int32_t writer) const;
   bool make_void(const InboxSpot& place) const;  // and wakes the reader
   // Whether a filling inbox is left to its program; see agent/inbox_watch.h.
   bool writers_hold_back(std::int32_t index) const {

@@ -90,6 +90,28 @@ TEST_F(SharedSegment, AWriterThatFindsTheInboxFullIsNotedAndWakesTheOwner) {
   EXPECT_EQ(segment.inbox_waiters(0)[0].load(), 1u << 1);
 }
 
+// Writer 0 tries again after every packet that the reader takes, and writer 1 only when woken.
+TEST_F(SharedSegment, AnEagerWriterCannotKeepABriskReadersInboxFull) {
+  segment.agent().watches_inboxes.store(true);
+  PacketRing& inbox = segment.inbox(0);
+  const auto put = [&](std::int32_t writer, std::size_t bytes) {
+    const auto room = segment.reserve_in_inbox(0, writer, bytes);
+    if (room) PacketRing::commit(*room, {});
+    return room.has_value();
+  };
+  for (const std::size_t bytes : {std::size_t{0}, std::size_t{200}, 8 * kKiB, kMaxPayload}) {
+    while (put(0, bytes)) continue;
+    ASSERT_FALSE(put(1, kMaxPayload));
+    for (std::uint32_t read = 0; !inbox.is_half_empty(); ++read) {
+      ASSERT_LT(read, PacketRing::kCells) << bytes;
+      inbox.pop(inbox.front().value());
+      while (put(0, bytes)) continue;
+    }
+    while (segment.take_inbox_waiter(0, 0)) continue;
+    EXPECT_TRUE(put(1, kMaxPayload));
+  }
+}
+
 TEST_F(SharedSegment, AnInboxTakesLittleWhileItsOwnerNearsOverflow) {
   const auto fill = [&] {
     int packets = 0;
