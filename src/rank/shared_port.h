@@ -32,6 +32,7 @@ class SharedPort final : public Port {
     return payload.size() >= kLeastBytesWorthAPin && pins_.pin(payload);
   }
   void unpin(ConstBytes payload) override { pins_.unpin(payload); }
+  bool has_unread_packet() const override { return attachment_.inbox().has_packet(); }
   bool is_local(RankId rank) const override { return local_index(rank).has_value(); }
   bool is_closed(RankId destination) const override;
   void set_closed(bool closed) override;

@@ -1,5 +1,6 @@
 #include "protocol/rank/endpoint.h"
 
+#include "base/mark.h"
 #include "protocol/rank/bulk/memory_path.h"
 #include "protocol/rank/bulk/rdma/rdma_path.h"
 #include "protocol/rank/bulk/tcp_path.h"
@@ -84,6 +85,12 @@ struct Endpoint::Parts final : BulkPath::Owner, fabric::FabricPath::Owner {
   bool send_to_self(SendRequest& send) {
     Channel& channel = channels.get(self, lane_of(send.context));
     if (!receiver.has_all_from_self(channel)) return false;
+    // A rank that is never short of its own messages would else never read those of others.
+    constexpr std::uint64_t kMostPassingTheInbox = 64;
+    if (++sends_to_self % kMostPassingTheInbox == 0 && channels.port().has_unread_packet()) {
+      SLUICE_MARK("send: one to itself took its turn in the inbox");
+      return false;
+    }
     if (receiver.take_from_self(channel, send)) return true;
     if (sender.is_rendezvous(send) || send.room_for_copy ||
         !receiver.store_from_self(channel, send))
@@ -116,6 +123,7 @@ struct Endpoint::Parts final : BulkPath::Owner, fabric::FabricPath::Owner {
   PostOffice post_office;
   std::uint64_t bytes_sent = 0;
   std::uint64_t sends_started = 0;
+  std::uint64_t sends_to_self = 0;
   std::uint64_t packets_received = 0;
   RankId last_probed = kNobody;
   bool has_sent_to_self = false;  // pump() reports it, since another thread may await that receive

@@ -88,6 +88,7 @@ class Rank final : private Port {
   void commit(const PacketHeader& header) override;
   bool pin(ConstBytes payload) override;
   void unpin(ConstBytes payload) override { pins_.unpin(payload); }
+  bool has_unread_packet() const override { return !inbox_.empty(); }
   bool is_local(RankId other) const override;
   bool is_closed(RankId destination) const override;
   void set_closed(bool closed) override;

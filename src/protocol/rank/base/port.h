@@ -42,6 +42,9 @@ class Port {
   virtual bool pin(ConstBytes /*payload*/) { return false; }
   virtual void unpin(ConstBytes /*payload*/) {}
 
+  // A hint that packets for this rank are waiting to be read.
+  virtual bool has_unread_packet() const { return false; }
+
   virtual bool is_local(RankId rank) const = 0;  // on this machine
   // Whether a rank on this machine is closed. False for others: their packets are trimmed later.
   virtual bool is_closed(RankId destination) const = 0;
