@@ -30,6 +30,9 @@ class GrantLine {
 
   bool empty() const { return waiting_.empty(); }
   std::size_t size() const { return waiting_.size(); }
+  bool has_collective_lane() const {
+    return !empty() && waiting_.rbegin()->first.first == Lane::kCollective;
+  }
   // Also when the backlog of a channel in the line has changed.
   void add(Channel& channel);
   // It need not be in the line.

@@ -21,8 +21,11 @@ std::uint64_t Grants::unreserved(std::uint64_t kept_back) const {
   return free - std::min(free, kept_back);
 }
 
-bool Grants::admits(Lane lane, std::uint64_t slots, bool in_episode) const {
-  if (lane == Lane::kCollective) return slots <= unreserved(0);
+bool Grants::admits(ContextId context, std::uint64_t slots, bool in_episode) const {
+  // The windows' server receives from any source. While it finds batches in the pool, it queries no
+  // held origin.
+  if (context == kWindowContext && in_episode && line_.has_collective_lane()) return false;
+  if (lane_of(context) == Lane::kCollective) return slots <= unreserved(0);
   if (in_episode && !line_.empty()) return false;  // freed slots go to held channels first
   return slots <= unreserved(headroom_);
 }

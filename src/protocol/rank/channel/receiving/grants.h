@@ -20,7 +20,7 @@ class Grants {
   Grants(const SlotArena& pool, Channels& channels);
 
   // Whether a message that nobody asked for may have these slots.
-  bool admits(Lane lane, std::uint64_t slots, bool in_episode) const;
+  bool admits(ContextId context, std::uint64_t slots, bool in_episode) const;
   // Whether such messages are likely to be rejected for now.
   bool is_scarce() const;
   // The network could fill the pool before the machine's lending has shrunk.

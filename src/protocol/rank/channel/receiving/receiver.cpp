@@ -127,7 +127,7 @@ bool Receiver::take_from_self(Channel& channel, SendRequest& send) {
 
 bool Receiver::store_from_self(Channel& channel, const SendRequest& send) {
   const std::uint64_t slots = SlotArena::slots_for(send.data.bytes);
-  if (send.data.layout || !grants_.admits(channel.lane, slots, episode_.is_running())) return false;
+  if (send.data.layout || !grants_.admits(send.context, slots, episode_.is_running())) return false;
   if (is_for_window_server(send.context, send.tag)) return false;  // its packet wakes the server
   demand_.on_arrival(slots);
   PacketHeader header{.kind = PacketKind::kMessage,
@@ -335,7 +335,7 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
   if (in.hold.is_held() || header.has(kTrimmed)) return reject(channel, header, payload);
 
   ReceiveRequest* receive = matcher_.earliest_receive(channel, header.envelope());
-  if (!receive && !grants_.admits(channel.lane, pool_slots(header), episode_.is_running())) {
+  if (!receive && !grants_.admits(header.context, pool_slots(header), episode_.is_running())) {
     return reject(channel, header, payload);
   }
   demand_.on_arrival(pool_slots(header));

@@ -54,6 +54,7 @@ class Side : private Port {
     bytes_filled_by_port += data.size();
     Port::fill(destination, data, payload);
   }
+  bool has_unread_packet() const override { return has_unread; }
   bool is_local(RankId) const override { return false; }
   bool is_closed(RankId) const override { return false; }
   void set_closed(bool) override {}
@@ -72,6 +73,7 @@ class Side : private Port {
   Time clock{};
   Endpoint endpoint;
   Walk walk;
+  bool has_unread = false;
   int queries = 0;
   int quiet_packets = 0;
   std::function<bool()> may_pin = [] { return false; };

@@ -98,5 +98,59 @@ TEST(Starvation, ModestSendersNeedNotWaitForLongBacklogsHoweverFastTheCollectorI
   }
 }
 
+// Such a rank reads its inbox only if a receive has to wait.
+TEST(Starvation, ARankThatLivesOnItsOwnMessagesStillWaitsForItsInboxAtTimes) {
+  for (const bool receives_first : {false, true}) {
+    for (const bool has_unread : {false, true}) {
+      std::deque<SendRequest> sends;
+      ReceiveRequest receive;
+      Side side(0);
+      side.has_unread = has_unread;
+      do {
+        receive = {};
+        if (receives_first) side.endpoint.start(receive);
+        side.endpoint.start(sends.emplace_back());
+        if (!receives_first) side.endpoint.start(receive);
+      } while (receive.done && sends.size() < 1000);
+      EXPECT_EQ(sends.size() < 100, has_unread);
+      while (side.pass_to(side)) {
+      }
+      EXPECT_TRUE(receive.done);
+    }
+  }
+}
+
+// Rank 1's results fill the pool. Rank 2's batches overflow what is left, and rank 3 then always
+// has another one on its way.
+TEST(Starvation, AHeldOriginIsServedBesideAnOpenOne) {
+  std::vector<std::byte> data(60'000);
+  std::deque<SendRequest> sends;
+  std::deque<ReceiveRequest> receives;
+  std::deque<Side> sides;
+  for (RankId rank = 0; rank < 4; ++rank) sides.emplace_back(rank, 4, 2 * kMiB);
+  const auto send = [&](RankId sender, ContextId context, std::size_t bytes, int count) {
+    for (; count > 0; --count) {
+      sends.push_back({.context = context, .data = {data.data(), bytes}});
+      sides[sender].endpoint.start(sends.back());
+    }
+    for (int trips = 0; trips < 4; ++trips) {
+      for (Side& side : sides) side.pass_on([&](RankId other) -> Side& { return sides[other]; });
+    }
+  };
+  send(1, 0, data.size(), 40);
+  sides[0].endpoint.on_recovered();
+  send(3, kWindowContext, 8, 2);
+  send(2, kWindowContext, data.size(), 6);
+  int of_the_held_one = 0;
+  for (int served = 0; served < 200; ++served) {
+    ReceiveRequest& desk = receives.emplace_back(ReceiveRequest{{.context = kWindowContext}});
+    sides[0].endpoint.start(desk);
+    send(3, kWindowContext, 8, 1);
+    ASSERT_TRUE(desk.done);
+    of_the_held_one += desk.matched.source == 2;
+  }
+  EXPECT_EQ(of_the_held_one, 6);
+}
+
 }  // namespace
 }  // namespace sluice::testing
