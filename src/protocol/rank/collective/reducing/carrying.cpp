@@ -145,6 +145,24 @@ Step follow_carrier(Operation& op, int carrier, View input, View output) {
   co_await transfers.finish();
 }
 
+Step allreduce_by_carriers(Operation& op, const CarrierPlan& plan, View input, View output,
+                           Reduction& reduction) {
+  if (op.self() != plan.ranks.first) return follow_carrier(op, plan.ranks.first, input, output);
+  return carry(op, plan, input, output, reduction);
+}
+
+// A rank with a shorter vector would wait among the carriers for ever. So one word goes that way
+// first, under the stamp of the whole vector.
+Step compare_and_take_the_tree(Operation& op, const CarrierPlan& plan, View input, View output,
+                               Reduction& reduction) {
+  std::uint64_t word = 0;
+  const View view(reinterpret_cast<std::byte*>(&word), sizeof word);
+  AddingWords adding;
+  if (sizeof word <= plan.longest_bytes)
+    co_await allreduce_by_carriers(op, plan, view, view, adding);
+  if (op.is_sound()) co_await allreduce_by_tree(op, input, output, reduction);
+}
+
 // False if this rank has no core of its own, or its machine no hall to spare.
 bool get_ready_to_carry(Operation& op) {
   const Team& team = op.team();
@@ -207,11 +225,10 @@ Step allreduce_between_sites(Operation& op, View input, View output, Reduction& 
     if (!sums.plan->is_faster_than_a_tree) sums.seat.reset();
   }
   const CarrierPlan* const plan = sums.plan.get();
-  if (!plan->is_faster_than_a_tree || input.bytes() > plan->longest_bytes) {
-    return allreduce_by_tree(op, input, output, reduction);
-  }
-  if (op.self() != plan->ranks.first) return follow_carrier(op, plan->ranks.first, input, output);
-  return carry(op, *plan, input, output, reduction);
+  if (!plan->is_faster_than_a_tree) return allreduce_by_tree(op, input, output, reduction);
+  if (input.bytes() > plan->longest_bytes)
+    return compare_and_take_the_tree(op, *plan, input, output, reduction);
+  return allreduce_by_carriers(op, *plan, input, output, reduction);
 }
 
 }  // namespace sluice::collective

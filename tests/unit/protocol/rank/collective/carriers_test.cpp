@@ -108,7 +108,7 @@ TEST(Carriers, NobodyLeavesABarrierBeforeAllHaveEntered) {
 TEST(Carriers, AllRanksHearOfAnotherLengthAndStayInStep) {
   constexpr int kRanks = 23;
   for (int odd_one = 0; odd_one < kRanks; ++odd_one) {
-    for (const std::size_t its_words : {0, 1, 3}) {
+    for (const std::size_t its_words : {0, 1, 3, 600}) {
       JobPlan plan = plan_with_carriers({kRanks, 6});
       plan.tuning.most_carriers = 2 + odd_one % 3;
       TestJob job(plan);
