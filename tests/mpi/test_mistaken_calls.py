@@ -52,21 +52,17 @@ class MistakenCalls(JobTest):
         self.check_two_roots("scatter_across", ranks=6)
         self.check_two_roots("bcast_across", ranks=6)
 
-    @open_bug("mismatched-collective-returns-success", CALL_SUCCEEDED)
     def test_a_broadcast_from_two_roots_does_not_return_success(self):
         self.check_two_roots("bcast", counts=(1, 100_000), told=BY_THE_CALL)
 
-    @open_bug("mismatched-collective-returns-success", CALL_SUCCEEDED)
     def test_a_nonblocking_or_persistent_broadcast_from_two_roots_does_not_return_success(self):
         self.check_two_roots("ibcast", told=BY_THE_CALL)
         self.check_two_roots("bcast_init", told=BY_THE_CALL)
 
-    @open_bug("mismatched-collective-returns-success", CALL_SUCCEEDED)
     def test_a_scatter_from_two_roots_does_not_return_success(self):
         self.check_two_roots("scatter", told=BY_THE_CALL)
         self.check_two_roots("scatterv", told=BY_THE_CALL)
 
-    @open_bug("mismatched-collective-returns-success", CALL_SUCCEEDED)
     def test_two_roots_in_an_intercommunicator_do_not_return_success(self):
         self.check_two_roots("scatter_across", ranks=6, told=BY_THE_CALL)
         self.check_two_roots("bcast_across", ranks=6, told=BY_THE_CALL)

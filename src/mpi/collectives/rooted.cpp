@@ -52,6 +52,7 @@ class Broadcast final : public Collective {
 
   collective::Step algorithm(collective::Operation& op) override {
     stamp_with_root(op, root_);
+    if (data_.bytes() > 0 && root_ == (is_inter(op) ? MPI_ROOT : op.self())) op.claim_root();
     if (is_inter(op)) return collective::inter::broadcast(op, data_, root_);
     op.stamp_with(data_.bytes());
     return collective::broadcast(op, data_, root_);
@@ -149,6 +150,8 @@ class Scatter final : public RootedBlocks {
       : RootedBlocks(communicator, own, all, root, /*gathers=*/false) {}
   collective::Step algorithm(collective::Operation& op) override {
     stamp_with_root(op, root_);
+    const bool is_root = root_ == (is_inter(op) ? MPI_ROOT : op.self());
+    if (is_root && (!uniform_ || all_.block(0).bytes() > 0)) op.claim_root();
     if (is_inter(op)) return collective::inter::scatter(op, all_, own_, root_, uniform_);
     stamp(op);
     return shares_buffer_ ? scatter_in_one_buffer(op, all_, own_, uniform_, copy_)

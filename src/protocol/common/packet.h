@@ -50,8 +50,11 @@ enum class PacketKind : std::uint8_t {
   kFlushAck,      // from the receiver: that was all, as of request `id`
   kLastFlush,     // from the sender: it is finalizing, and no new message will follow
   kLastFlushAck,  // from the receiver: so is it, and its receives need nothing more from the sender
+  // See rank/root_registry.h.
+  kRootClaim,   // may I be the root of operation (context, tag, sequence, stamp)?
+  kRootAnswer,  // `amount` is 1 if so
 };
-inline constexpr PacketKind kLastPacketKind = PacketKind::kLastFlushAck;
+inline constexpr PacketKind kLastPacketKind = PacketKind::kRootAnswer;
 
 enum PacketFlag : std::uint8_t {
   kCollectiveLane = 1 << 0,

@@ -8,6 +8,7 @@
 #include "protocol/rank/channel/sending/sender.h"
 #include "protocol/rank/fabric/fabric_path.h"
 #include "protocol/rank/postcard/post_office.h"
+#include "protocol/rank/root_registry.h"
 
 namespace sluice {
 
@@ -23,7 +24,8 @@ struct Endpoint::Parts final : BulkPath::Owner, fabric::FabricPath::Owner {
                     [this](PacketHeader header, ConstBytes payload) {
                       header.context = static_cast<ContextId>(Lane::kCollective);
                       return in_full([&] { return send_packet(header, payload); });
-                    }) {
+                    }),
+        roots(config.self, [this](const PacketHeader& header) { return send_packet(header, {}); }) {
     paths.add(std::make_unique<MemoryPath>(port, *this));
     if (config.fabric.device) {
       fabric = std::make_unique<fabric::FabricPath>(self, ranks, config.fabric, config.bulk, port,
@@ -121,6 +123,7 @@ struct Endpoint::Parts final : BulkPath::Owner, fabric::FabricPath::Owner {
   Sender sender;
   Receiver receiver;
   PostOffice post_office;
+  RootRegistry roots;
   std::uint64_t bytes_sent = 0;
   std::uint64_t sends_started = 0;
   std::uint64_t sends_to_self = 0;
@@ -164,6 +167,9 @@ void Endpoint::start(ReceiveRequest& receive) {
 }
 void Endpoint::start(ReceiveRequest& receive, const ClaimedMessage& message) {
   parts_->in_full([&] { parts_->receiver.start(receive, message); });
+}
+void Endpoint::start(RootClaim& claim) {
+  parts_->in_full([&] { parts_->roots.start(claim); });
 }
 void Endpoint::cancel(SendRequest& send) {
   parts_->in_full([&] { parts_->sender.cancel(send); });
@@ -258,6 +264,10 @@ void Endpoint::Parts::on_packet(const PacketHeader& header, ConstBytes payload) 
     case PacketKind::kPostcardRequest:
       post_office.on_packet(header, payload);
       break;
+    case PacketKind::kRootClaim:
+    case PacketKind::kRootAnswer:
+      roots.on_packet(header);
+      break;
     case PacketKind::kExpose:
     case PacketKind::kExposed:
     case PacketKind::kConceal:
@@ -291,6 +301,7 @@ bool Endpoint::send_what_is_due() {
   if (parts.fabric) progressed |= parts.fabric->advance();
   progressed |= parts.paths.advance();
   if (!parts_->post_office.is_idle()) progressed |= parts_->post_office.send_what_is_due();
+  if (parts.roots.has_output()) parts.roots.send_what_is_due();
   parts.channels.with_output().serve([&](Channel& channel) {
     using enum Channels::OutputQueue::Sent;
     const std::uint64_t sent_before_turn = parts.channels.packets_sent();
@@ -303,13 +314,14 @@ bool Endpoint::send_what_is_due() {
 }
 
 bool Endpoint::has_output() const {
-  return !parts_->channels.with_output().empty() || parts_->post_office.has_output();
+  return !parts_->channels.with_output().empty() || parts_->post_office.has_output() ||
+         parts_->roots.has_output();
 }
 
 bool Endpoint::is_at_rest() const {
   return parts_->channels.with_output().empty() && parts_->post_office.is_idle() &&
-         !parts_->has_sent_to_self && parts_->receiver.has_nothing_to_plan() &&
-         !parts_->sender.kept().has_waiting();
+         !parts_->roots.has_output() && !parts_->has_sent_to_self &&
+         parts_->receiver.has_nothing_to_plan() && !parts_->sender.kept().has_waiting();
 }
 
 Time Endpoint::now() const { return parts_->channels.port().now(); }

@@ -17,6 +17,8 @@ namespace sluice {
 
 class PostOffice;
 
+struct RootClaim;
+
 // MPI lets any rank send to any other at any time, but a receiver has only a fixed pool for the
 // messages that it has not asked for yet. An Endpoint keeps MPI's matching and order within that
 // pool. It does no I/O: packets and the time reach it through calls and through its Port, so the
@@ -89,6 +91,7 @@ class Endpoint {
   const Bulletins& bulletins() const { return bulletins_; }
   void on_meeting();
   PostOffice& post_office();
+  void start(RootClaim& claim);
 
   // Throws ProtocolViolation.
   void on_packet(const PacketHeader& header, ConstBytes payload);

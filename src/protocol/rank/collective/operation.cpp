@@ -62,7 +62,12 @@ Seat& Operation::begin_meeting() {
   return *seat_;
 }
 
+void Operation::claim_root() {
+  claim_ = {team_->job_rank(0), team_->context(), tag(), number(), serial_.history, listener_};
+}
+
 bool Operation::is_ready() {
+  if (claim_ && has_begun_) return claim_->done;
   // A note is seen before any message that follows it, which then finds its receive posted.
   if (visitor_.is_waiting) return seat_->is_waiting_for(visitor_) && seat_->look(false);
   if (awaited_cards_) return !awaited_cards_->is_waiting();
@@ -75,7 +80,13 @@ int Operation::receives_missing() const {
 }
 
 bool Operation::advance() {
+  if (claim_ && !has_begun_) {
+    endpoint_.start(*claim_);
+    has_begun_ = !claim_->done;
+    if (has_begun_) return true;
+  }
   if (!is_ready()) return false;
+  if (claim_ && std::exchange(claim_, std::nullopt)->is_refused) note(Mismatch::kOtherStamp);
   do {
     awaited_ = nullptr;
     awaited_cards_ = nullptr;

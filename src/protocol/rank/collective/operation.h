@@ -9,6 +9,7 @@
 #include "protocol/rank/collective/memory/view.h"
 #include "protocol/rank/collective/team.h"
 #include "protocol/rank/endpoint.h"
+#include "protocol/rank/root_registry.h"
 
 namespace sluice::collective {
 
@@ -111,6 +112,9 @@ class Operation {
   // wrong one. Each message therefore bears a stamp of these lengths, and its receiver compares it.
   void stamp_with(std::uint64_t bytes);
   void stamp_with(const Partition& blocks, int ranks);
+  // For the root of a broadcast or scatter, before the first advance(). The algorithm then waits
+  // for its claim, and has a mismatch if another rank is the root too.
+  void claim_root();
   // Whether advance() would get anywhere.
   bool is_ready();
   // How many pending receives must complete before it is.
@@ -187,6 +191,7 @@ class Operation {
   bool can_meet_ = false;
   Seat* seat_ = nullptr;
   Seat::Visitor visitor_;
+  std::optional<RootClaim> claim_;
   Step algorithm_;
   Step::Handle running_;          // the innermost step
   Transfers* awaited_ = nullptr;  // what it waits for
