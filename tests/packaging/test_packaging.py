@@ -12,11 +12,14 @@ from open_bug import open_bug
 
 HERE = Path(__file__).resolve().parent
 HELLO = HERE / "project" / "hello.c"
+ENDLESS_INPUT = os.pipe()[0]
 
 
 def run(*command, **variables):
+    # mpiexec passes the end of its input on, and dies of SIGPIPE if the ranks have ended by then.
+    stdin = ENDLESS_INPUT if command[0] == HYDRA[0] else subprocess.DEVNULL
     result = subprocess.run([str(word) for word in command], text=True, timeout=300, check=False,
-                            stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                            stdin=stdin, stdout=subprocess.PIPE,
                             stderr=subprocess.STDOUT, env={**os.environ, **variables})
     assert result.returncode == 0, f"{command}: {result.stdout}"
     return result.stdout

@@ -3,7 +3,8 @@
 import os
 import signal
 
-from harness import LaunchTest, subject, two_programs
+import processes
+from harness import PATIENCE, LaunchTest, subject, two_programs, wait_until
 from job_test import BUILD, HYDRA
 
 SYSTEM = ("--library", "system")
@@ -37,6 +38,23 @@ class SystemLibrary(LaunchTest):
             self.assert_succeeds(run)
             self.assertNotIn(str(BUILD), run.out)
 
+    def under_a_late_mpiexec(self, *command, env):
+        """Brings its banner about: the rank's output outlasts its PMI socket, and mpiexec reads the
+        abort when the proxy has told of the rank's end, but has yet to close its own output."""
+        script = ('touch started; until [ -e go ]; do sleep 0.02; done; '
+                  'exec "$@" 2> >(exec {PMI_FD}>&- >&2; exec cat)')
+        run = self.start_command(*HYDRA, "-n", 1, "bash", "-c", script, "bash", *command, env=env)
+        wait_until((self.directory / "started").exists, "the rank")
+        (proxy,) = [pid for pid in processes.descendants(run.pid)
+                    if processes.status(pid).get("PPid") == str(run.pid)]
+        with open(f"/proc/{proxy}/fd/1", "w"):
+            os.kill(run.pid, signal.SIGSTOP)
+            (self.directory / "go").touch()
+            wait_until(lambda: not processes.is_alive(proxy), "the proxy to end")
+            os.kill(run.pid, signal.SIGCONT)
+            run.process.wait(PATIENCE)
+        return run
+
     def test_a_program_that_loads_ours_anyway_is_refused(self):
         program = BUILD / "tests/stoppable"  # it has our folder as its RUNPATH
         wish = {"SLUICE_LIBRARY": "system"}
@@ -44,8 +62,9 @@ class SystemLibrary(LaunchTest):
                 for run in runs if run.code]
         runs += [self.start_command(*launcher, program, "saves", env=wish)
                  for launcher in ([], [*HYDRA, "-n", 1], [BUILD / "bin/mpiexec", "-n", 1])]
-        self.assertEqual([(run.code != 0, run.out) for run in runs], [(True, "")] * 8)
-        self.assertGreaterEqual(sum("put MPICH's folder" in run.err for run in runs), 6)
+        runs.append(self.under_a_late_mpiexec(program, "saves", env=wish))
+        self.assertEqual([(run.code != 0, run.out) for run in runs], [(True, "")] * 9)
+        self.assertGreaterEqual(sum("put MPICH's folder" in run.err for run in runs), 7)
         self.assert_sums([self.start("-n", 2, "--library", "sluice", subject(), "sum", env=wish)], 2)
 
     def test_other_folders_of_libraries_are_kept(self):
