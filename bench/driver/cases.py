@@ -151,6 +151,8 @@ INTAKE_CASES = (
     intake_of_size("2K", "--volume 40M"),
     intake_of_size("8K", target=2),
     *map(intake_of_size, ("32K", "64K", "65544", "100K", "256K", "1M")),
+    intake(96, "12k", "results of 12K", "--sizes equal --result 12K"),
+    intake(96, "100k", "results of 100K", "--sizes equal --result 100K", target=1.5),
     intake(255, "8k", "results of 8K", "--sizes equal"),
     intake(511, "8k", "results of 8K", "--sizes equal", target=None),
     intake(64, "tail", "results of which a few are long", "--sizes tail"),

@@ -14,6 +14,7 @@ from cases import Case
 BENCH = Path(__file__).resolve().parent.parent
 BUILD = BENCH.parent / "build"
 FAKE_SSH = BENCH / "driver/on-this-host"
+YIELDS = "--mca mpi_yield_when_idle 1"
 CORES = len(os.sched_getaffinity(0))
 
 
@@ -166,11 +167,12 @@ class Peer:
     def settings(self, case):
         raise NotImplementedError
 
-    def command(self, case: Case) -> list[str]:
-        return program(self.build_folder, case) + (["--nap"] if case.homes else [])
+    def command(self, case: Case, options: str) -> list[str]:
+        """Senders that share cores must sleep between tests, unless the library yields for them."""
+        naps = case.homes and YIELDS not in options
+        return program(self.build_folder, case) + (["--nap"] if naps else [])
 
     def launches(self, case):
-        command = self.command(case)
         cores = cores_of(case)
         widths = [1] * sum(case.homes) or [case.threads] * case.ranks
         own_core = [str(BENCH / "driver/on-own-core"), share_out(case, widths)]
@@ -180,7 +182,7 @@ class Peer:
         threads = {"OMP_NUM_THREADS": str(case.threads)} if case.threads > 1 else {}
         return [
             Launch(confined(case, [self.tool("mpiexec"), "-n", str(case.ranks), *options.split(),
-                                   "--bind-to", "none", *binding, *command]),
+                                   "--bind-to", "none", *binding, *self.command(case, options)]),
                    environment | threads, self.may_hang_at_exit)
             for options, environment in self.settings(case)
             for binding in bindings
@@ -207,7 +209,8 @@ class OpenMpi(Peer):
         all_tcp = (f"{common} tcp,self", {})
         if case.homes:  # next to nothing is sent within a node
             spins = f"{common} tcp,self --mca mpi_yield_when_idle 0"
-            return [(f"{spins} {eager_tcp}", {}), (spins, {})]
+            return [(f"{spins} {eager_tcp}", {}), (f"{common} tcp,self {YIELDS} {eager_tcp}", {}),
+                    (spins, {})]
         if case.ranks == case.nodes:
             return [(f"{common} tcp,self {eager_tcp}", {}), all_tcp]
         # It cannot tell that these nodes share cores, so it has to be told to yield.
@@ -256,10 +259,10 @@ class Mpich(Peer):
 class Mpich5(Mpich):
     name = "mpich5"
 
-    def command(self, case: Case) -> list[str]:
+    def command(self, case: Case, options: str) -> list[str]:
         """Across nodes it hangs in wildcard receives, so its collectors name each sender."""
         by_rank = case.nodes > 1 and case.command.startswith("main_job")
-        return super().command(case) + (["--order", "rank"] if by_rank else [])
+        return super().command(case, options) + (["--order", "rank"] if by_rank else [])
 
 
 def program(folder, case, instead=None):
