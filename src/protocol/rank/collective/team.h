@@ -10,6 +10,7 @@
 #include "protocol/common/envelope.h"
 #include "protocol/common/job_shape.h"
 #include "protocol/rank/bulletin/bulletins.h"
+#include "protocol/rank/collective/reducing/length_forecast.h"
 #include "protocol/rank/collective/tuning.h"
 
 namespace sluice {
@@ -50,6 +51,7 @@ struct RepeatedSums {
   std::shared_ptr<const CarrierPlan> plan;
   std::shared_ptr<Mailbox> mailbox;  // if this rank has partners in the plan
   bool has_met_partners = false;
+  LengthForecast forecast;
 };
 
 // In this folder a plain `int` rank counts within the team; a RankId counts within the job.

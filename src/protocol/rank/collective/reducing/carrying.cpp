@@ -151,16 +151,26 @@ Step allreduce_by_carriers(Operation& op, const CarrierPlan& plan, View input, V
   return carry(op, plan, input, output, reduction);
 }
 
-// A rank with a shorter vector would wait among the carriers for ever. So one word goes that way
-// first, under the stamp of the whole vector.
-Step compare_and_take_the_tree(Operation& op, const CarrierPlan& plan, View input, View output,
-                               Reduction& reduction) {
+// Ranks whose lengths differ must meet, so all begin on the way that the team expects. The tree
+// takes any vector. For one that is too long for the carriers, a word goes by them first, under the
+// stamp of the whole vector.
+Step allreduce_as_foreseen(Operation& op, const CarrierPlan& plan, View input, View output,
+                           Reduction& reduction) {
+  LengthForecast& forecast = op.team().sums().forecast;
+  const bool is_long = input.bytes() > plan.longest_bytes;
   std::uint64_t word = 0;
-  const View view(reinterpret_cast<std::byte*>(&word), sizeof word);
-  AddingWords adding;
-  if (sizeof word <= plan.longest_bytes)
+  if (is_long && !forecast.expects_long() && sizeof word <= plan.longest_bytes) {
+    const View view(reinterpret_cast<std::byte*>(&word), sizeof word);
+    AddingWords adding;
     co_await allreduce_by_carriers(op, plan, view, view, adding);
-  if (op.is_sound()) co_await allreduce_by_tree(op, input, output, reduction);
+    if (!op.is_sound()) co_return;
+  }
+  if (is_long || forecast.expects_long()) {
+    co_await allreduce_by_tree(op, input, output, reduction);
+  } else {
+    co_await allreduce_by_carriers(op, plan, input, output, reduction);
+  }
+  if (op.is_sound()) forecast.learn(is_long);
 }
 
 // False if this rank has no core of its own, or its machine no hall to spare.
@@ -226,9 +236,7 @@ Step allreduce_between_sites(Operation& op, View input, View output, Reduction& 
   }
   const CarrierPlan* const plan = sums.plan.get();
   if (!plan->is_faster_than_a_tree) return allreduce_by_tree(op, input, output, reduction);
-  if (input.bytes() > plan->longest_bytes)
-    return compare_and_take_the_tree(op, *plan, input, output, reduction);
-  return allreduce_by_carriers(op, *plan, input, output, reduction);
+  return allreduce_as_foreseen(op, *plan, input, output, reduction);
 }
 
 }  // namespace sluice::collective

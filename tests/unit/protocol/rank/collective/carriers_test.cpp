@@ -132,6 +132,54 @@ TEST(Carriers, AllRanksHearOfAnotherLengthAndStayInStep) {
   }
 }
 
+// One sum, in which the ranks have so many words. They must all hear of it if those differ.
+void expect_sum_or_error(TestJob& job, const std::vector<std::size_t>& words) {
+  const int ranks = static_cast<int>(words.size());
+  const bool is_mistaken = std::ranges::min(words) != std::ranges::max(words);
+  Mixing mixing;
+  std::deque<Memory> data;
+  for (int rank = 0; rank < ranks; ++rank) data.emplace_back(words_from(rank, words[rank]), false);
+  ASSERT_TRUE(job.run([&](Operation& op) {
+    return allreduce(op, data[op.self()].buffer(), data[op.self()].buffer(), mixing);
+  }));
+  for (int rank = 0; rank < ranks; ++rank) {
+    ASSERT_EQ(job.mismatch(rank) != Mismatch::kNone, is_mistaken);
+    if (is_mistaken) continue;
+    ASSERT_EQ(data[rank].words(), reference_reduction(0, ranks, words[0]));
+  }
+}
+
+TEST(Carriers, AllRanksHearOfAnotherLengthWhateverLengthTheyExpect) {
+  constexpr int kRanks = 11;
+  constexpr std::array<std::size_t, 4> kWords{0, 2, 600, 700};
+  for (unsigned seed = 0; seed < 8; ++seed) {
+    std::mt19937 random(seed);
+    TestJob job(plan_with_carriers({kRanks, 3 + static_cast<int>(seed)}));
+    for (unsigned turn = 0; turn < 100; ++turn) {
+      std::vector<std::size_t> words(kRanks, turn % (seed / 2 + 1) == 0 ? 600 : 2);
+      ASSERT_NO_FATAL_FAILURE(expect_sum_or_error(job, words));
+      if (turn < 30 || turn % 5 != 0) continue;
+      words[random() % kRanks] = kWords[random() % kWords.size()];
+      ASSERT_NO_FATAL_FAILURE(expect_sum_or_error(job, words));
+    }
+  }
+}
+
+TEST(Carriers, ARepeatedRoundOfLongAndShortSumsCrossesOnlyOnceForEach) {
+  for (int period = 1; period <= 9; ++period) {
+    JobPlan plan = plan_with_carriers({16, 4});
+    plan.counts_crossings = true;
+    TestJob job(plan);
+    for (int turn = 0; turn < 14 * period; ++turn) {
+      const bool is_long = turn % period == 0;
+      expect_sum_or_error(job, std::vector<std::size_t>(16, is_long ? 600 : 2));
+      if (turn < 12 * period) continue;
+      EXPECT_EQ(job.traffic().crossings, 1) << "one in " << period << " is long";
+      EXPECT_EQ(job.traffic().most_writes_of_a_rank, is_long ? 3U : 1U);
+    }
+  }
+}
+
 TEST(Carriers, EachWritesOnceAmongFourMachinesUnlessOneMachineHasNoHall) {
   JobPlan plan = plan_with_carriers({16, 4});
   const Traffic traffic = traffic_of_a_later_barrier(plan);
