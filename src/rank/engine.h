@@ -37,6 +37,7 @@
 #include "rank/socket_connections.h"
 #include "rank/status_publisher.h"
 #include "rank/wait_clock.h"
+#include "rank/waiting_threads.h"
 
 namespace sluice {
 
@@ -166,6 +167,7 @@ class Engine {
   void hand_over_tasks(bool is_wanted);
   void idle(FunctionRef<bool()> is_done, std::uint64_t awaited_lane,
             FunctionRef<int()> receives_missing, Time until = kNever);
+  void park(WaitingThreads::Waiter& waiter);
   void wake_other_waiters();
 
   const Attachment& attachment_;
@@ -204,9 +206,11 @@ class Engine {
   std::atomic<bool> status_is_due_ = false;
   std::atomic<bool> exit_is_due_ = false;
   // One thread's progress may complete the request of another that is waiting without the mutex. So
-  // while there are such threads, each piece of progress is counted, and wakes them.
+  // while there are such threads, each piece of progress is counted, and wakes those of them that
+  // are not parked.
   int idle_threads_ = 0;
-  // Those of them that have not been woken since they last looked at their requests.
+  WaitingThreads waiting_;
+  // Those in idle() that have not been woken since they last looked at their requests.
   int unwoken_threads_ = 0;
   std::atomic<int> background_threads_ = 0;
   std::atomic<std::uint32_t> progress_count_ = 0;

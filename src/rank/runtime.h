@@ -89,6 +89,7 @@ class Runtime {
     bool ok() const;
 
     // Makes progress until done(), which runs under the lock. The lock is free while this waits.
+    // Another waiting thread may run it first, so it must not use up the news that makes it true.
     // False if the job fails first.
     [[nodiscard]] bool wait(FunctionRef<bool()> done);
     // The same for a caller that can tell how many posted receives done() needs, at the least. It

@@ -61,7 +61,7 @@ class Job:
 
 class WithoutTicks(JobTest):
     def run_case(self, case, rounds, placements=(*ON_ONE_MACHINE, *ON_TWO_MACHINES), **options):
-        rounds = rounds // 3 if SANITIZERS else rounds
+        rounds = max(rounds // 3, 1) if SANITIZERS else rounds
         reports = []
         for placement in placements:
             job = Job(self.scratch, case, rounds, placement, **options)
@@ -79,6 +79,12 @@ class WithoutTicks(JobTest):
 
     def test_several_threads_wait(self):
         self.run_case("threads", 40)
+
+    def test_many_threads_wait_in_every_way(self):
+        self.run_case("crowd", 12)
+
+    def test_a_message_wakes_no_crowd_of_bystanders(self):
+        self.run_case("bystanders", 1, [(2, 1, 2), (2, 2, 1)])
 
     def test_receiver_computes(self):
         self.run_case("receiver-computes", 300)

@@ -4,10 +4,13 @@
 // `no-ticks` exists during the rounds; see ../without_ticks.cpp.
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <limits>
+#include <numeric>
 #include <random>
 
 #include "program.h"
@@ -102,6 +105,94 @@ void Threads(int round) {
       for (int step = 0; step < 10; ++step) Exchange(stream, round + step);
     });
   }
+}
+
+// The ways in which a thread can wait for the other rank of its `pair`.
+enum class Way { kReceive, kWaitany, kProbe, kMatchedProbe, kSynchronousSend, kSum, kIbarrier };
+constexpr int kWays = 7;
+
+void Meet(Way way, MPI_Comm pair, bool leads, int value) {
+  const int other = Rank() < Size() / 2 ? 1 : 0;
+  int got = -1;
+  std::array<MPI_Request, 2> requests{MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+  MPI_Message message = MPI_MESSAGE_NULL;
+  if (way == Way::kSum) {
+    MPI_Allreduce(&value, &got, 1, MPI_INT, MPI_MAX, pair);
+  } else if (way == Way::kIbarrier) {
+    MPI_Ibarrier(pair, requests.data());
+    return void(MPI_Waitall(2, requests.data(), MPI_STATUSES_IGNORE));
+  } else if (leads != (way == Way::kSynchronousSend)) {
+    return void(MPI_Ssend(&value, 1, MPI_INT, other, 0, pair));
+  } else if (way == Way::kWaitany) {
+    int index = 0;
+    MPI_Irecv(&got, 1, MPI_INT, other, 0, pair, &requests[1]);
+    MPI_Waitany(2, requests.data(), &index, MPI_STATUS_IGNORE);
+  } else if (way == Way::kMatchedProbe) {
+    MPI_Mprobe(other, 0, pair, &message, MPI_STATUS_IGNORE);
+    MPI_Mrecv(&got, 1, MPI_INT, &message, MPI_STATUS_IGNORE);
+  } else {
+    if (way == Way::kProbe) MPI_Probe(other, 0, pair, MPI_STATUS_IGNORE);
+    MPI_Recv(&got, 1, MPI_INT, other, 0, pair, MPI_STATUS_IGNORE);
+  }
+  EXPECT(got == value);
+}
+
+// Many threads wait at once, in every way. The partner serves them in a random order, and goes on
+// only when each has answered, so nothing else can wake one that was forgotten.
+void Crowd(int round) {
+  constexpr int kThreads = 3 * kWays;
+  static std::array<MPI_Comm, kThreads> pairs;
+  if (round == 0) {
+    for (MPI_Comm& pair : pairs) MPI_Comm_split(MPI_COMM_WORLD, Rank() % (Size() / 2), 0, &pair);
+  }
+  const bool leads = Leads(round);
+  const auto meet = [&](int index) {
+    Pause();
+    Meet(static_cast<Way>(index % kWays), pairs[index], leads, round + index);
+    Meet(Way::kReceive, pairs[index], !leads, round);
+  };
+  std::array<int, kThreads> order{};
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::shuffle(order, std::minstd_rand(round + 1));
+  std::vector<std::jthread> threads;
+  for (const int index : order) leads ? meet(index) : void(threads.emplace_back(meet, index));
+}
+
+// Threads that wait for something else must sleep through a conversation. Its pauses outlast every
+// spin, so a thread that was woken by each message would go to sleep as often.
+void Bystanders(int /*round*/) {
+  constexpr int kThreads = 100;
+  constexpr int kMessages = 200;
+  constexpr int kMostSleepsForAMessage = 30;
+  Stream stream(kThreads);
+  if (Leads(0)) {
+    stream.Receive(Partner(), 0);
+    for (int message = 0; message < kMessages; ++message) {
+      Sleep(0.01);
+      stream.Send(Partner(), 8);
+      stream.Receive(Partner(), 8);
+    }
+    for (int tag = 0; tag < kThreads; ++tag) Stream(tag).Send(Partner(), 8);
+    return;
+  }
+  std::atomic<long> sleeps = 0;
+  std::vector<std::jthread> threads;
+  for (int tag = 0; tag < kThreads; ++tag) {
+    threads.emplace_back([&sleeps, tag] {
+      Stream(tag).Receive(Partner(), 8);
+      rusage usage{};
+      getrusage(RUSAGE_THREAD, &usage);
+      sleeps += usage.ru_nvcsw;
+    });
+  }
+  stream.Send(Partner(), 0);
+  for (int message = 0; message < kMessages; ++message) {
+    stream.Receive(Partner(), 8);
+    stream.Send(Partner(), 8);
+  }
+  threads.clear();
+  std::printf("the bystanders slept %ld times\n", sleeps.load());
+  EXPECT(sleeps < kMostSleepsForAMessage * (kMessages + kThreads));
 }
 
 // The count of awaited packets only ever falls while a rank that spins does not set it, so in a
@@ -306,6 +397,8 @@ int main(int argc, char** argv) {
   EXPECT(argc == 3 && Size() % 2 == 0);
   const std::map<std::string, void (*)(int)> cases = {{"ping-pong", PingPong},
                                                       {"threads", Threads},
+                                                      {"crowd", Crowd},
+                                                      {"bystanders", Bystanders},
                                                       {"count-wraps", CountWraps},
                                                       {"receiver-computes", ReceiverComputes},
                                                       {"sender-computes", SenderComputes},

@@ -147,7 +147,8 @@ void TwoPhase::exchange(CollectiveFileCall& call, Access& access, Buffers& buffe
     server.start_more();
     client.start_more();
     if (client.is_done() && server.is_done()) break;
-    Call(call.name()).wait([&] { return server.look() || client.look(); });
+    bool has_news = false;  // a look tells of it only once
+    Call(call.name()).wait([&] { return has_news = has_news || server.look() || client.look(); });
     server.go_on(serve);
     client.go_on();
   }

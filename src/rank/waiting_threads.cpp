@@ -1,0 +1,50 @@
+#include "rank/waiting_threads.h"
+
+namespace sluice {
+
+void WaitingThreads::Waiter::park(FunctionRef<void()> wait) {
+  is_woken_.store(false);
+  all_.parked_.push_back(*this);
+  wait();
+  SLUICE_CHECK(!hook_.linked);
+  --all_.woken_;
+}
+
+void WaitingThreads::Waiter::sleep() {
+  for (os::Doorbell::Ticket ticket = bell_.arm(); !is_woken(); ticket = bell_.arm())
+    bell_.sleep(ticket);
+}
+
+// An error belongs to the thread that waits, which meets it when it asks for itself.
+bool WaitingThreads::Waiter::may_be_done() const try { return done_(); } catch (...) {
+  return true;
+}
+
+void WaitingThreads::wake_those_done() {
+  for (Waiter* next = parked_.front(); next;) {
+    Waiter& waiter = *std::exchange(next, parked_.next(*next));
+    if (waiter.may_be_done()) wake(waiter);
+  }
+}
+
+void WaitingThreads::replace_poller() {
+  if (parked_.empty()) return;
+  poller_ = nullptr;
+  wake(*parked_.back());
+}
+
+void WaitingThreads::on_end_of(const Waiter& waiter) {
+  if (poller_ == &waiter) poller_ = nullptr;
+  if (poller_ || parked_.empty()) return;
+  if (!waiter.has_failed_()) wake_those_done();
+  if (woken_ == 0) wake(*parked_.back());  // which is likeliest to be still awake
+}
+
+void WaitingThreads::wake(Waiter& waiter) {
+  parked_.erase(waiter);
+  ++woken_;
+  waiter.is_woken_.store(true);
+  waiter.bell_.ring();
+}
+
+}  // namespace sluice
