@@ -1,19 +1,11 @@
-# Each message wakes every thread that waits in MPI
+# Each message woke every thread that waited in MPI
 
-**Found by.** An independent tester, whose account this is. Its cause comes from reading, and no fix has been tried.
+**Found by.** An independent tester.
 
-**How it shows.** Each message wakes every thread that waits in MPI, so a round of one message for each thread costs the square of the threads.
+**How it showed.** Each thread of a rank waited in `MPI_Recv` for its own tag. A message and its answer cost the rank 69, 429 and 2,205 µs of processor time with 4, 16 and 128 threads. The data was right.
 
-What a user does: under MPI_THREAD_MULTIPLE, each thread of a rank waits in MPI_Recv for its own tag. Two ranks, no fault.
-What happens: one message and its answer cost the rank 2, 69, 429, 1,206 and 2,205 microseconds of processor time with 1, 4,
-16, 64 and 128 waiting threads (every run, on a busy host). Between two machines, 250 threads took 6.7 ms for each message,
-and 1,000 threads did not finish four rounds in 30 s. The data is right.
+**Cause.** All waiting threads spun and slept on one doorbell, and each took the rank's mutex to find that its receive was not done.
 
-**Promise.** None in words; it is a quadratic cliff that neither docs/threads.md nor the slow cases name. The severity is low.
+**Fix.** [One thread polls](../one-poller.md), and wakes another only when its wait is over.
 
-**Cause.** In Engine::idle (src/rank/engine.cpp) all waiting threads spin and sleep on one doorbell and one progress count, and
-Doorbell::wake_all wakes them all. Each then takes the rank's mutex to find that its receive is not done.
-
-**A fix to try.** Let one waiter poll, and have the others sleep on words of their own, which a request's completion rings.
-
-**Test.** Expected to fail: `tests/reproductions/each-message-wakes-every-thread`, in `make test-open-bugs`.
+**Test.** `WithoutTicks.a_message_wakes_no_crowd_of_bystanders` counts the sleeps of 100 threads during 200 messages: about 500, where 960cbcf4 has 45,000 to 64,000. `many_threads_wait_in_every_way` and `WaitingThreads.*` look for lost wake-ups.

@@ -100,6 +100,7 @@ void PingPong(int round) {
 void Threads(int round) {
   static std::array streams{Stream(1), Stream(2), Stream(3)};
   std::vector<std::jthread> threads;
+  threads.reserve(streams.size());
   for (Stream& stream : streams) {
     threads.emplace_back([&stream, round] {
       for (int step = 0; step < 10; ++step) Exchange(stream, round + step);
@@ -177,6 +178,7 @@ void Bystanders(int /*round*/) {
   }
   std::atomic<long> sleeps = 0;
   std::vector<std::jthread> threads;
+  threads.reserve(kThreads);
   for (int tag = 0; tag < kThreads; ++tag) {
     threads.emplace_back([&sleeps, tag] {
       Stream(tag).Receive(Partner(), 8);
