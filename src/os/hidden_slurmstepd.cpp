@@ -1,6 +1,8 @@
 #include "os/hidden_slurmstepd.h"
 
 #include <fmt/format.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "os/local_socket.h"
 #include "os/process_environment.h"
 #include "os/process_state.h"
 #include "os/process_tree.h"
@@ -23,7 +26,7 @@ constexpr std::uint64_t kFirstSpecialStep = 0xfffffff0;
 struct Step {
   std::uint64_t job = 0;
   std::uint64_t number = 0;
-  bool operator==(const Step&) const = default;
+  std::string path;  // of its socket
 };
 
 // Each slurmstepd listens at FOLDER/NODE_JOB.STEP.
@@ -32,13 +35,14 @@ std::vector<Step> steps_on_this_host() {
   std::ifstream sockets("/proc/self/net/unix");
   for (std::string line; std::getline(sockets, line);) {
     const std::size_t underscore = line.rfind('_');
-    if (line.find(" /") == std::string::npos || underscore == std::string::npos) continue;
+    const std::size_t path = line.find(" /");
+    if (path == std::string::npos || underscore == std::string::npos) continue;
     char* end = nullptr;
     const std::uint64_t job = std::strtoull(&line[underscore + 1], &end, 10);
     if (job == 0 || end[0] != '.' || std::isdigit(static_cast<unsigned char>(end[1])) == 0)
       continue;
     const std::uint64_t number = std::strtoull(end + 1, &end, 10);
-    if (*end == '\0' || *end == '.') steps.push_back({job, number});
+    if (*end == '\0' || *end == '.') steps.push_back({job, number, line.substr(path + 1)});
   }
   return steps;
 }
@@ -56,15 +60,30 @@ bool runs_the_script_of(std::uint64_t job, pid_t task) {
   return false;
 }
 
+// The kernel names it to a caller, who need not say anything. 0 if it cannot be called.
+pid_t slurmstepd_of(const Step& step) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  step.path.copy(address.sun_path, sizeof address.sun_path - 1);
+  const FileDescriptor line(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (connect(line.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    return 0;
+  return peer_of(line.get()).pid;
+}
+
 // A batch script has the variables of the step that submitted it, and may have become another
-// program.
-std::string step_of_task(pid_t task) {
+// program. Its own job may have a step with that number too.
+std::string step_of_task(pid_t task, pid_t slurmstepd) {
   const std::uint64_t job = number_of(task, "SLURM_JOB_ID").value_or(0);
   const std::optional<std::uint64_t> number = number_of(task, "SLURM_STEP_ID");
   if (!number || runs_the_script_of(job, task)) return "batch";
   const std::vector<Step> steps = steps_on_this_host();
-  if (std::ranges::count(steps, Step{job, *number}) == 0 &&
-      std::ranges::count(steps, Step{job, kBatchStep}) > 0) {
+  const auto find = [&](std::uint64_t sought) {
+    return std::ranges::find_if(
+        steps, [&](const Step& step) { return step.job == job && step.number == sought; });
+  };
+  if (const auto batch = find(kBatchStep);
+      batch != steps.end() &&
+      (find(*number) == steps.end() || slurmstepd_of(*batch) == slurmstepd)) {
     return "batch";
   }
   return *number == kInteractiveStep ? "interactive" : std::to_string(*number);
@@ -94,7 +113,7 @@ std::optional<std::string> step_of_hidden_slurmstepd(pid_t process) {
   bool may_have_a_cleared_task = false;
   for (const pid_t child : children_of(process)) {
     const std::optional<std::uint64_t> task = number_of(child, "SLURM_TASK_PID");
-    if (task && std::cmp_equal(*task, child)) return step_of_task(child);
+    if (task && std::cmp_equal(*task, child)) return step_of_task(child, process);
     may_have_a_cleared_task |= !task && is_in_the_session_of_a_daemon(child, process);
   }
   return may_have_a_cleared_task ? any_step_on_this_host() : std::nullopt;

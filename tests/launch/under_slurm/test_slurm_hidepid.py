@@ -57,6 +57,14 @@ class Hidden(hosted.Hosted, slurm.SlurmTest):
                                 f"{start} {BUILD}/bin/mpiexec echo rank")
             self.assertEqual(lines, sorted([*slurm.NODES.values(), *sums(1), *["rank"] * 6]), start)
 
+    def test_nor_is_it_while_its_own_step_with_that_number_is_there(self):
+        step = "srun --overlap -N1 -n1 sh -c 'touch begun; sleep 60' >/dev/null 2>&1"
+        lines = self.submit(["srun", "--quiet", "-n1"],
+                            f"({step} &); until [ -e begun ]; do sleep 0.05; done; "
+                            f"exec env SLURM_OVERLAP=1 {BUILD}/bin/mpiexec echo rank")
+        self.assertEqual(lines, ["rank"] * 6)
+        wait_until(lambda: not self.processes(), "Slurm to end the step")
+
     def test_a_rank_that_is_lost_before_mpi_init_ends_the_job(self):
         runs = []
         fates = ("kill -STOP $$", "rank 2 has been stopped"), ("exit 0", " ended")
