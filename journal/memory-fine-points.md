@@ -10,7 +10,7 @@
 | saved positions in a posted queue of over 32 receives, so that a query need not walk it from the start | 64 bytes for about every 32nd receive, and at most for each |
 | the data of one offer that came too late for its receive | 64 KiB |
 | ids of copies that have been offered | 48 bytes each, at most one for each slot of the send limit |
-| indexes by tag, only of queues in which a search has passed 256 items | 64 bytes for each pending request, and for each message in the pool or copied, so at most a quarter of those two |
+| each index by tag, context or name, only of queues in which such a search has passed 256 items | 64 bytes for each pending request, and for each message in the pool or copied, so at most a quarter of those two |
 | completions of large messages that are yet to be reported through the agents | 1.5 KiB, and at most 0.5 KiB for each channel that has used a connection |
 | messages that a matched probe has taken, until their receives begin | 64 bytes for each whose data is still with its sender |
 | a spare block, [for a collective that finds the heap full](../docs/collectives.md#when-a-call-is-refused) | 120 KiB, which are not touched otherwise |

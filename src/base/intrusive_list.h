@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "base/check.h"
 
@@ -12,6 +13,7 @@ struct ListHook {
   T* previous = nullptr;
   T* next = nullptr;
   bool linked = false;
+  std::uint32_t number = 0;  // for an index of the list; linking and unlinking clear it
 };
 
 template <class T, ListHook<T> T::*kHook>

@@ -60,6 +60,7 @@ struct OutgoingMessage {
   Invitation invitation = Invitation::kNone;  // that it follows; then no path may read it
 
   TagKey tag_key() const { return {context, tag}; }
+  std::uint64_t name() const { return serial; }
   // Whether it is a rendezvous that has no copy, so that a path may read the send's buffer.
   bool is_read_from_program() const;
   bool is_in_lent_room() const { return !request && copy == kNoSlot; }
@@ -80,6 +81,11 @@ struct UnexpectedMessage {
 
   bool is_pinned() const { return id == 0 && address != 0; }
   TagKey tag_key() const { return {envelope.context, envelope.tag}; }
+  // By which its sender cancels it.
+  std::uint64_t name() const { return name_for(id, serial); }
+  static std::uint64_t name_for(std::uint32_t id, std::uint64_t serial) {
+    return id != 0 ? std::uint64_t{1} << 63 | id : serial;
+  }
 };
 
 // An entry of the posted queue: a receive, or the pattern of a pending probe.
@@ -90,6 +96,7 @@ struct PostedEntry {
   ReceiveRequest* receive = nullptr;  // null for a probe
 
   TagKey tag_key() const { return {pattern.context, pattern.tag}; }
+  std::uint64_t name() const;  // the id of the message that its receive is aimed at, or 0
 };
 
 // Whether a call waits until it succeeds, or only looks.
@@ -168,6 +175,7 @@ struct ReceiveRequest {
   // Not 0: the sender may still be reading its buffer for an earlier request, such as the kFetch
   // with this number. See Delivery.
   std::uint32_t open_request = 0;
+  bool is_postponed = false;
   bool sender_was_told = false;  // by the path, that all has arrived; that news may yet be lost
   bool sender_has_copy = false;  // and so is in no hurry for the release
 
@@ -177,6 +185,8 @@ struct ReceiveRequest {
   // may look at a window at any time.
   bool takes_unchecked_bytes() const { return !buffer.layout && pattern.context != kWindowContext; }
 };
+
+inline std::uint64_t PostedEntry::name() const { return receive ? receive->id : 0; }
 
 // The endpoint must complete every request through this, or a nonblocking collective would hang.
 void mark_done(auto& request) {

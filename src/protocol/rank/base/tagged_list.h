@@ -1,18 +1,17 @@
-// A queue of messages or of posted receives, in which the earliest with a given context and tag is
-// found without walking past the same others again and again.
+// A queue of messages or of posted receives, in which an item is found by its context and tag, by
+// its context alone or by its name, without walking past the same others again and again.
 //
 // Nearly every search ends within the first few items, and then this is a plain list. Only one that
-// goes further starts an index. That covers the items that searches have passed, which are always
-// the front of the list, and it goes away with the last of them.
+// goes further starts an index for its kind of search. That covers the items that such searches
+// have passed, which are always the front of the list, and it goes away with the last of them.
 #pragma once
 
 #include <algorithm>
 #include <limits>
-#include <map>
 #include <memory>
 
-#include "base/intrusive_list.h"
 #include "protocol/common/envelope.h"
+#include "protocol/rank/base/lazy_index.h"
 
 namespace sluice {
 
@@ -25,7 +24,7 @@ struct TagRange {
   bool contains(Tag tag) const { return least <= tag && tag <= greatest; }
 };
 
-// T has a method tag_key(), whose result does not change while it is in the list.
+// T has the methods tag_key() and name(), whose results do not change once a search has seen them.
 template <class T, ListHook<T> T::*kHook>
 class TaggedList : IntrusiveList<T, kHook> {
   using List = IntrusiveList<T, kHook>;
@@ -38,12 +37,12 @@ class TaggedList : IntrusiveList<T, kHook> {
       List::push_back, List::size;
 
   void push_front(T& item) {
-    index_.reset();
+    if (indexes_) drop_indexes();
     List::push_front(item);
   }
 
   void erase(T& item) {
-    if (index_) [[unlikely]] {
+    if (number_of(item) != 0) [[unlikely]] {
       unindex(item);
     }
     List::erase(item);
@@ -55,26 +54,41 @@ class TaggedList : IntrusiveList<T, kHook> {
     return item;
   }
 
-  // The two have the same key.
+  // The two have the same key and name.
   void replace(T& item, T& replacement) {
-    if (index_) [[unlikely]] {
-      if (const auto entry = entry_of(item); entry != index_->items.end()) {
-        entry->second = &replacement;
-      }
-      if (index_->last == &item) index_->last = &replacement;
+    if (number_of(item) == 0) [[likely]] {
+      return List::replace(item, replacement);
     }
-    List::replace(item, replacement);
+    List::insert_before(&item, replacement);
+    number_of(replacement) = number_of(item);
+    for_each_index_of(item,
+                      [&](auto& index, const auto& key) { index.replace(key, item, replacement); });
+    List::erase(item);
   }
 
   // The earliest message that the pattern admits, whatever its source.
   T* earliest_for(const Pattern& pattern) {
-    const auto fits = [&](const T& item) {
-      const auto [context, tag] = item.tag_key();
-      return pattern.admits(context, tag);
-    };
-    if (pattern.tag == kAnyTag) return find(fits);
-    const TagKey key{pattern.context, pattern.tag};
-    return find(key, key, fits, [](const T&, const T&) { return false; });
+    if (pattern.tag == kAnyTag) return earliest_with(pattern.context, &Indexes::by_context);
+    return earliest_with(TagKey{pattern.context, pattern.tag}, &Indexes::by_tag);
+  }
+
+  T* find_named(std::uint64_t name) { return earliest_with(name, &Indexes::by_name); }
+
+  // The earliest item that `fits`, which can only be one with either of these keys.
+  template <class Predicate, class Order>
+  T* find(TagKey key, TagKey other_key, Predicate fits, Order is_earlier) {
+    return search(&Indexes::by_tag, fits, [&](const Index<TagKey>& index) {
+      T* one = index.find(key, fits);
+      T* other = other_key == key ? nullptr : index.find(other_key, fits);
+      return !one || (other && is_earlier(*other, *one)) ? other : one;
+    });
+  }
+
+  // All items of a list that has some. It indexes them.
+  const auto& by_tag() {
+    SLUICE_CHECK(!empty());
+    extend(indexes().by_tag, [](const T&) { return false; });
+    return indexes_->by_tag.items();
   }
 
   // The run of tags around this one that no item of its context has. The key must be unused itself.
@@ -86,86 +100,105 @@ class TaggedList : IntrusiveList<T, kHook> {
       if (used < key) unused.least = std::max(unused.least, used.second + 1);
       if (used > key) unused.greatest = std::min(unused.greatest, used.second - 1);
     };
-    // A search in vain leaves the whole of a long list in the index.
     SLUICE_CHECK(!earliest_for({.context = context, .tag = tag}));
-    if (!index_) {
+    if (size() <= kLongestPlainSearch) {
       for (const T* item = front(); item; item = next(*item)) leave_out(item->tag_key());
       return unused;
     }
-    const auto above = index_->items.lower_bound(key);
-    if (above != index_->items.end()) leave_out(above->first);
-    if (above != index_->items.begin()) leave_out(std::prev(above)->first);
+    const auto& items = by_tag();
+    const auto above = items.lower_bound(key);
+    if (above != items.end()) leave_out(above->first.key);
+    if (above != items.begin()) leave_out(std::prev(above)->first.key);
     return unused;
   }
 
-  // The earliest item that `fits`, which can only be one with either of these keys.
-  template <class Predicate, class Order>
-  T* find(TagKey key, TagKey other_key, Predicate fits, Order is_earlier) {
-    if (!index_) [[likely]] {
+ private:
+  template <class Key>
+  using Index = LazyIndex<T, kHook, Key>;
+
+  struct Indexes {
+    Index<TagKey> by_tag;
+    Index<ContextId> by_context;
+    Index<std::uint64_t> by_name;
+    std::uint32_t last_number = 0;
+  };
+
+  static std::uint32_t& number_of(T& item) { return (item.*kHook).number; }
+
+  template <class Key>
+  static Key key_of(const T& item) {
+    if constexpr (std::is_same_v<Key, TagKey>) {
+      return item.tag_key();
+    } else if constexpr (std::is_same_v<Key, ContextId>) {
+      return item.tag_key().first;
+    } else {
+      return item.name();
+    }
+  }
+
+  template <class Key>
+  T* earliest_with(const Key& key, Index<Key> Indexes::*which) {
+    const auto fits = [&](const T& item) { return key_of<Key>(item) == key; };
+    return search(which, fits, [&](const Index<Key>& index) { return index.find(key, fits); });
+  }
+
+  template <class Key, class Predicate, class LookUp>
+  T* search(Index<Key> Indexes::*which, Predicate fits, LookUp look_up) {
+    if (!indexes_ || (*indexes_.*which).empty()) [[likely]] {
       std::size_t passed = 0;
       T* item = find([&](const T& each) { return fits(each) || ++passed > kLongestPlainSearch; });
       if (passed <= kLongestPlainSearch) return item;
     }
-    return find_by_index(key, other_key, fits, is_earlier);
+    return search_by_index(which, fits, look_up);
   }
 
- private:
-  struct Index {
-    std::multimap<TagKey, T*> items;  // those with equal keys stay in the list's order
-    T* last = nullptr;
-  };
-
-  template <class Predicate, class Order>
-  [[gnu::noinline]] T* find_by_index(TagKey key, TagKey other_key, Predicate fits,
-                                     Order is_earlier) {
-    if (!index_) index_ = std::make_unique<Index>();
-    T* one = find_in_index(key, fits);
-    T* other = other_key == key ? nullptr : find_in_index(other_key, fits);
-    if (one && other) return is_earlier(*other, *one) ? other : one;
-    if (one || other) return one ? one : other;
-    return extend_index(fits);
+  template <class Key, class Predicate, class LookUp>
+  [[gnu::noinline]] T* search_by_index(Index<Key> Indexes::*which, Predicate fits, LookUp look_up) {
+    Index<Key>& index = indexes().*which;
+    T* const item = look_up(index);
+    return item ? item : extend(index, fits);
   }
 
-  template <class Predicate>
-  T* find_in_index(TagKey key, Predicate fits) const {
-    const auto& items = index_->items;
-    for (auto entry = items.lower_bound(key); entry != items.end() && entry->first == key;
-         ++entry) {
-      if (fits(*entry->second)) return entry->second;
-    }
-    return nullptr;
+  // With enough numbers left for all items.
+  Indexes& indexes() {
+    if (indexes_ && size() > std::numeric_limits<std::uint32_t>::max() - indexes_->last_number)
+      drop_indexes();
+    if (!indexes_) indexes_ = std::make_unique<Indexes>();
+    return *indexes_;
   }
 
-  template <class Predicate>
-  T* extend_index(Predicate fits) {
-    T* item = index_->last ? next(*index_->last) : front();
+  template <class Key, class Predicate>
+  T* extend(Index<Key>& index, Predicate fits) {
+    T* item = index.last() ? next(*index.last()) : front();
     for (; item && !fits(*item); item = next(*item)) {
-      index_->items.emplace_hint(index_->items.end(), item->tag_key(), item);
-      index_->last = item;
+      if (number_of(*item) == 0) number_of(*item) = ++indexes_->last_number;
+      index.add(key_of<Key>(*item), *item);
     }
     return item;
   }
 
-  auto entry_of(const T& item) const {
-    auto& items = index_->items;
-    // A send is copied when it is the newest. That must not walk past all the others with its tag.
-    if (&item == back() && &item != index_->last) return items.end();
-    auto entry = items.lower_bound(item.tag_key());
-    for (; entry != items.end() && entry->first == item.tag_key(); ++entry) {
-      if (entry->second == &item) return entry;
-    }
-    return items.end();
+  template <class Visit>
+  void for_each_index_of(const T& item, Visit visit) {
+    const auto visit_if_in = [&]<class Key>(Index<Key>& index) {
+      if (index.has(item)) visit(index, key_of<Key>(item));
+    };
+    visit_if_in(indexes_->by_tag);
+    visit_if_in(indexes_->by_context);
+    visit_if_in(indexes_->by_name);
   }
 
-  [[gnu::noinline]] void unindex(const T& item) {
-    const auto entry = entry_of(item);
-    if (entry == index_->items.end()) return;
-    index_->items.erase(entry);
-    if (index_->last == &item) index_->last = (item.*kHook).previous;
-    if (index_->items.empty()) index_.reset();
+  [[gnu::noinline]] void unindex(T& item) {
+    for_each_index_of(item, [&](auto& index, const auto& key) { index.erase(key, item); });
+    T* const behind = next(item);
+    if (&item == front() && (!behind || number_of(*behind) == 0)) indexes_.reset();
   }
 
-  std::unique_ptr<Index> index_;
+  [[gnu::noinline]] void drop_indexes() {
+    for (T* item = front(); item && number_of(*item) != 0; item = next(*item)) number_of(*item) = 0;
+    indexes_.reset();
+  }
+
+  std::unique_ptr<Indexes> indexes_;
 };
 
 }  // namespace sluice

@@ -10,10 +10,13 @@ bool SendQueue::has_cancelling_in_flight() const {
   });
 }
 
-OutgoingMessage* SendQueue::find(std::uint64_t serial) const {
-  const auto is_it = [&](const OutgoingMessage& each) { return each.serial == serial; };
-  OutgoingMessage* copy = in_flight_.find(is_it);
-  return copy ? copy : unsent_.find(is_it);
+// Serials ascend along each list, so cancels in either order need no index.
+OutgoingMessage* SendQueue::find(std::uint64_t serial) {
+  for (TaggedMessages* const list : {&in_flight_, &unsent_}) {
+    if (list->empty() || serial < list->front()->serial || serial > list->back()->serial) continue;
+    return serial == list->back()->serial ? list->back() : list->find_named(serial);
+  }
+  return nullptr;
 }
 
 OutgoingMessage* SendQueue::next_to_announce() const {

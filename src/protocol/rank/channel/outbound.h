@@ -12,6 +12,7 @@
 namespace sluice {
 
 using MessageList = IntrusiveList<OutgoingMessage, &OutgoingMessage::hook>;
+using TaggedMessages = TaggedList<OutgoingMessage, &OutgoingMessage::hook>;
 
 // The slots that a message takes in its receiver's pool.
 inline std::uint64_t pool_slots(const OutgoingMessage& message) {
@@ -40,6 +41,7 @@ class SendQueue {
   bool is_idle() const { return unsent_.empty() && in_flight_.empty() && !ack_request_is_due_; }
   Transmission next_transmission() const { return {next_sequence_, generation_}; }
 
+  TaggedMessages& unsent() { return unsent_; }
   OutgoingMessage* oldest_unsent() const { return unsent_.front(); }
   OutgoingMessage* newest_unsent() const { return unsent_.back(); }
   OutgoingMessage* earliest_unsent(const Pattern& pattern) { return unsent_.earliest_for(pattern); }
@@ -50,7 +52,7 @@ class SendQueue {
   }
   bool has_in_flight() const { return !in_flight_.empty(); }
   bool has_cancelling_in_flight() const;
-  OutgoingMessage* find(std::uint64_t serial) const;
+  OutgoingMessage* find(std::uint64_t serial);
   // The `sequence` field of the next message.
   std::uint32_t next_sequence() const { return on_wire(next_sequence_); }
 
@@ -138,8 +140,8 @@ class SendQueue {
   }
   bool ask_for_ack(SendPacket send);
 
-  TaggedList<OutgoingMessage, &OutgoingMessage::hook> unsent_;
-  MessageList in_flight_;
+  TaggedMessages unsent_;
+  TaggedMessages in_flight_;
   std::uint64_t unsent_slots_ = 0;
   std::uint64_t next_sequence_;
   std::uint64_t generation_;       // each rejection starts a new one

@@ -45,9 +45,8 @@ ReceiveRequest* Matcher::earliest_receive(Channel& from, const Envelope& envelop
   return named ? named->receive : nullptr;
 }
 
-ReceiveRequest* Matcher::receive_aimed_at(const Channel& from, std::uint32_t id) {
-  const PostedEntry* const entry = from.in.queues.posted_.find(
-      [&](const PostedEntry& each) { return each.receive && each.receive->id == id; });
+ReceiveRequest* Matcher::receive_aimed_at(Channel& from, std::uint32_t id) {
+  const PostedEntry* const entry = from.in.queues.posted_.find_named(id);
   return entry ? entry->receive : nullptr;
 }
 
@@ -96,11 +95,8 @@ UnexpectedMessage* Matcher::earliest_unexpected(const Pattern& pattern) {
   return channels_.get(pattern.source, lane).in.queues.unexpected_.earliest_for(pattern);
 }
 
-UnexpectedMessage* Matcher::find_unexpected(const Channel& from, std::uint32_t id,
-                                            std::uint64_t serial) {
-  return from.in.queues.unexpected_.find([&](const UnexpectedMessage& message) {
-    return message.id == id && (id != 0 || message.serial == serial);
-  });
+UnexpectedMessage* Matcher::find_unexpected(Channel& from, std::uint32_t id, std::uint64_t serial) {
+  return from.in.queues.unexpected_.find_named(UnexpectedMessage::name_for(id, serial));
 }
 
 void Matcher::unlink(UnexpectedMessage& message) {

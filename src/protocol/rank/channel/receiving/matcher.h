@@ -51,7 +51,7 @@ class Matcher {
   }
   ReceiveRequest* earliest_receive(Channel& from, const Envelope& envelope);
   // The posted receive that a probe has aimed at this message; see sightings.h.
-  static ReceiveRequest* receive_aimed_at(const Channel& from, std::uint32_t id);
+  static ReceiveRequest* receive_aimed_at(Channel& from, std::uint32_t id);
   // The earliest receive or probe that covers the pattern, of those with just the same source.
   PostedEntry* earliest_entry(const Pattern& pattern);
   // The next entry in posting order, of those with just this source.
@@ -64,8 +64,7 @@ class Matcher {
   UnexpectedMessage& store(Channel& from, const Envelope& envelope, ConstBytes data);
   UnexpectedMessage* earliest_unexpected(const Pattern& pattern);
   // The message with this id or, if that is 0, the eager message with this serial.
-  static UnexpectedMessage* find_unexpected(const Channel& from, std::uint32_t id,
-                                            std::uint64_t serial);
+  static UnexpectedMessage* find_unexpected(Channel& from, std::uint32_t id, std::uint64_t serial);
   // Out of the queue, but still in its slots.
   void unlink(UnexpectedMessage& message);
   // For the one that is likely to be received next.

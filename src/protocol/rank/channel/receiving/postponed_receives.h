@@ -20,11 +20,13 @@ class PostponedReceives {
   bool overlap(const Pattern& pattern) const { return overlap_before(nullptr, pattern); }
   bool must_wait(const Pattern& pattern) const { return must_wait_at(nullptr, pattern); }
 
-  void add(ReceiveRequest& receive) { receives_.push_back(receive); }
+  void add(ReceiveRequest& receive) {
+    receives_.push_back(receive);
+    receive.is_postponed = true;
+  }
   // False if it was not postponed.
   bool remove(ReceiveRequest& receive) {
-    if (!receives_.find([&](const ReceiveRequest& each) { return &each == &receive; }))
-      return false;
+    if (!std::exchange(receive.is_postponed, false)) return false;
     receives_.erase(receive);
     none_ready_at_.reset();
     return true;
@@ -34,7 +36,7 @@ class PostponedReceives {
     if (none_ready_at_ == sightings_.revision()) return nullptr;
     ReceiveRequest* const ready = receives_.find(
         [&](const ReceiveRequest& each) { return !must_wait_at(&each, each.pattern); });
-    if (ready) receives_.erase(*ready);
+    if (ready) remove(*ready);
     if (!ready) none_ready_at_ = sightings_.revision();
     return ready;
   }

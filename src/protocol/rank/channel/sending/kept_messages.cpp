@@ -106,12 +106,9 @@ void KeptMessages::replace_by(OutgoingMessage& copy, SendRequest& send) {
 // A message that was pushed, or of which only the envelope fitted the pool, is kept until it has
 // been received. The latter's copy may have got its id after the request was done.
 OutgoingMessage* KeptMessages::find_accepted_copy(const SendRequest& send) const {
-  const auto is_its_copy = [&](const ById::value_type& each) {
-    return each.second.message->serial == send.message.serial;
-  };
-  const auto found = send.message.id != 0 ? by_id_.find(send.message.id)
-                                          : std::ranges::find_if(by_id_, is_its_copy);
-  if (found == by_id_.end() || !is_its_copy(*found)) return nullptr;
+  const auto late = late_ids_.find(send.message.serial);
+  const auto found = by_id_.find(late != late_ids_.end() ? late->second : send.message.id);
+  if (found == by_id_.end() || found->second.message->serial != send.message.serial) return nullptr;
   return MessageList::is_linked(*found->second.message) ? nullptr : found->second.message;
 }
 
@@ -189,6 +186,7 @@ std::uint32_t KeptMessages::give_id(Channel& channel, OutgoingMessage& message) 
   reserve_id();
   while (++last_id_ == 0 || by_id_.contains(last_id_)) {
   }
+  if (!message.request) late_ids_.emplace(message.serial, last_id_);
   reserved_id_.key() = last_id_;
   reserved_id_.mapped() = {&channel, &message};
   ++channel.pins;
@@ -216,7 +214,10 @@ SendRequest* KeptMessages::find_exposed(RankId peer, std::uint32_t id) const {
 
 void KeptMessages::finish(Channel& channel, OutgoingMessage& message) {
   SLUICE_CHECK(!MessageList::is_linked(message));
-  if (message.id != 0) channel.pins -= by_id_.erase(message.id);
+  if (message.id != 0) {
+    channel.pins -= by_id_.erase(message.id);
+    if (!late_ids_.empty()) late_ids_.erase(message.serial);
+  }
   if (!message.request) return release(message);
   if (auto* copy = std::exchange(message.request->displaced_copy, nullptr)) release(*copy);
   BulkPaths::conceal(*message.request);

@@ -92,6 +92,7 @@ class KeptMessages {
   Time deadline_ = kNever;
   IntrusiveList<SendRequest, &SendRequest::waiting_for_copy> waiting_;
   ById by_id_;
+  std::unordered_map<std::uint64_t, std::uint32_t> late_ids_;  // by serial; given to copies
   ById::node_type reserved_id_;
   std::uint32_t last_id_;
   // By rank, for describe(), which may run with the heap full or on a small stack.

@@ -15,6 +15,7 @@ struct Item {
   ListHook<Item> hook;
 
   TagKey tag_key() const { return key; }
+  std::uint64_t name() const { return static_cast<std::uint64_t>(number); }
 };
 
 using Items = TaggedList<Item, &Item::hook>;
@@ -41,6 +42,15 @@ TEST(TaggedList, FindsWhatAWalkFindsWhateverIsDoneToIt) {
       };
       Item* found = items.find(key, other_key, fits, is_earlier);
       ASSERT_EQ(found, items.find(fits)) << "step " << step;
+      if (step % 8 == 0) {
+        const ContextId context = random() % 3;
+        ASSERT_EQ(items.earliest_for({.context = context}),
+                  items.find([&](const Item& item) { return item.key.first == context; }));
+        const std::uint64_t name = step - random() % 4000;
+        Item* const named = items.find_named(name);
+        ASSERT_EQ(named, items.find([&](const Item& item) { return item.name() == name; }));
+        if (named && !found) items.erase(*named);
+      }
 
       if (found && random() % 2) {
         items.erase(*found);

@@ -8,15 +8,16 @@
 namespace sluice {
 namespace {
 
-// The few tags keep their bookmarks. The many lose them, and share their counts.
+// The few tags keep their bookmarks. The many lose them, and share their counts. A long queue
+// comes to use its index.
 TEST(ArrivalQueue, FindsWhatAPlainWalkFinds) {
-  for (const unsigned tags : {3U, 1000U}) {
+  for (const auto& [tags, length] : {std::pair(3U, 40U), {1000U, 40U}, {1000U, 4000U}}) {
     std::minstd_rand random(tags);
-    const auto any_key = [&] { return TagKey(2 * (random() % 2), random() % tags); };
+    const auto any_key = [&, tags = tags] { return TagKey(2 * (random() % 2), random() % tags); };
     std::list<UnexpectedMessage> all;
     ArrivalQueue queue;
     for (int step = 0; step < 20'000; ++step) {
-      if (all.size() < 1 + random() % 40) {
+      if (all.size() < 1 + random() % length) {
         const auto [context, tag] = any_key();
         all.push_back({.envelope = {.context = context, .tag = tag}});
         queue.push_back(all.back());
