@@ -22,8 +22,8 @@ class EventLoop {
   void change(int fd, std::uint32_t epoll_events);
   void remove(int fd);  // before it is closed
 
-  // Waits until something is ready, or until the deadline, and runs the handlers. A wait of over a
-  // millisecond is rounded up to whole ones. Returns how many ran.
+  // Waits until something is ready, or until the deadline, and runs the handlers. A wait of over 10
+  // milliseconds is rounded up to whole ones. Returns how many ran.
   int run_once(Time deadline);
 
   // An owner whose descriptors serve strangers says how it closes them, until it passes nullptr.
