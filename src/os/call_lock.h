@@ -37,6 +37,7 @@ class CallLock {
     if ((word_.fetch_sub(share) & kWanted) != 0) wake_one();
   }
   void lock_after_others();
+  void sleep_until_locked();
   void wake_one();
 
   std::atomic<std::uint32_t> word_;

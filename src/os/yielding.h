@@ -6,9 +6,12 @@
 // that yields takes no work from its neighbours. See journal/crowded-hosts.md.
 #pragma once
 
+#include <sched.h>
+
 #include <algorithm>
 
-#include "base/types.h"
+#include "base/function_ref.h"
+#include "os/clock.h"
 
 namespace sluice::os {
 
@@ -16,6 +19,21 @@ class Yielding {
  public:
   static constexpr Duration kLongest = std::chrono::microseconds(300);
   static constexpr Duration kLongWait = std::chrono::milliseconds(1);
+
+  // Yields until `is_over`, or else calls `sleep` once.
+  void wait(FunctionRef<bool()> is_over, FunctionRef<void()> sleep) {
+    const Time began = now();
+    while (!is_over()) {
+      const Time looked = now();
+      if (looked - began >= limit(looked)) {
+        sleep();
+        break;
+      }
+      sched_yield();
+      on_yield(looked, now());
+    }
+    on_wait(now() - began);
+  }
 
   // How long the next wait should yield before it sleeps.
   Duration limit(Time now) const {

@@ -61,17 +61,7 @@ void spin_then_sleep(const Attachment& attachment, FunctionRef<bool()> has_news,
 
 void yield_then_sleep(FunctionRef<bool()> has_news, FunctionRef<void()> sleep) {
   thread_local os::Yielding yielding;
-  const Time began = os::now();
-  while (!has_news()) {
-    const Time now = os::now();
-    if (now - began >= yielding.limit(now)) {
-      sleep();
-      break;
-    }
-    sched_yield();
-    yielding.on_yield(now, os::now());
-  }
-  yielding.on_wait(os::now() - began);
+  yielding.wait(has_news, sleep);
 }
 
 }  // namespace sluice
