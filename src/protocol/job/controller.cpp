@@ -33,7 +33,7 @@ void Controller::take_over(const Record& record, Time now) {
   enter_attempt(now);
 }
 
-bool Controller::on_heard(KeeperId keeper, Time now) {
+bool Controller::on_heard(KeeperId keeper, Time spoke_at, Time now) {
   // If nobody was heard, it was most likely we who were cut off.
   if (now - last_heard_any_ > kFresh) overlook(now - last_heard_any_, now);
   last_heard_any_ = now;
@@ -46,7 +46,8 @@ bool Controller::on_heard(KeeperId keeper, Time now) {
     if (now - heard.stirred_at > kFresh) heard.stirred_at = now;
     if (now - heard.stirred_at < kPulseInterval / 2) return false;
   }
-  heard.heard_at = heard.spoke_at = now;
+  heard.heard_at = now;
+  heard.spoke_at = spoke_at;
   heard.is_line_closed = false;
   if (calls_due_by_ == kNever) calls_due_by_ = now + config_.start_timeout;
   return heard.state != State::kBusy || heard.machine.has_value();

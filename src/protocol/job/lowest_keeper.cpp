@@ -34,13 +34,14 @@ void Regrouping::tell_controller(KeeperId keeper, Time now) {
   }
   peers_[keeper].is_new_to_controller = false;
   const bool is_fresh = hears(keeper, now);
-  if (is_fresh) controller_->on_heard(keeper, now);
+  const Time heard_at = is_own ? now : peers_[keeper].heard_at;
+  if (is_fresh) controller_->on_heard(keeper, heard_at, now);
   Account account =
       knows_plan ? standing.account
                  : Account{.leave = standing.account.leave, .copies = standing.account.copies};
   // A drain waits until we can speak for the job, and a stop is not for us to grant.
   if (own_.may_run_elsewhere || account.wish.is_a_stop()) account.wish = {};
-  controller_->on_account(keeper, account, is_own ? now : peers_[keeper].heard_at);
+  controller_->on_account(keeper, account, heard_at);
   controller_->on_knocked(keeper, standing.knocked_round, standing.missed);
   if (!is_fresh || controller_->machine_of(keeper) || standing.phase != Standing::Phase::kWaiting)
     return;

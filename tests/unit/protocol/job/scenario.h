@@ -131,7 +131,7 @@ struct Scenario {
   // It finds the disks as this one has left them.
   Scenario requeued() const {
     Scenario job = *this;
-    job.is_requeued = true;
+    ++job.requeues;
     std::mt19937 random(++job.seed * 7919);
     job.draw_faults_of_copies(random);
     return job;
@@ -168,7 +168,7 @@ struct Scenario {
   std::optional<Duration> time_limit;
   Duration loading{};                        // before each attempt's restore
   std::shared_ptr<Checkpoints> checkpoints;  // null for a job without the library
-  bool is_requeued = false;
+  unsigned requeues = 0;                     // each has added 1 to the seed
   std::vector<Fault> faults;
   unsigned seed = 0;
   PlantedBug bug = PlantedBug::kNone;

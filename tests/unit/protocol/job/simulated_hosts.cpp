@@ -85,7 +85,7 @@ std::string Hosts::judge_the_end() const {
   if (std::string loss = grave == 1 && victims == 1 ? judge_signal() : ""; !loss.empty())
     return loss;
   // Either end of a path may be replaced, and the larger side of a switch stays.
-  if (job_.is_requeued || struck_.size() != 1 || struck_[0].kind == Kind::kPath ||
+  if (job_.requeues > 0 || struck_.size() != 1 || struck_[0].kind == Kind::kPath ||
       (struck_[0].kind == Kind::kDataSwitch && 2 * victims >= job_.keepers()))
     return "";
   for (NodeId machine = 0; machine < job_.machines; ++machine) {
@@ -114,9 +114,12 @@ std::string Hosts::judge_signal() const {
   return is_owed && std::ranges::none_of(attempts_, has_had_it) ? "a signal was lost" : "";
 }
 
-void Hosts::note_answer(const WishAnswer& answer) {
-  if (struck_.at(answer.number - 1).kind == Kind::kStop && answer == WishAnswer{answer.number})
-    stop_granted_at_ = std::min(stop_granted_at_, now_);
+void Hosts::note_answer(const WishAnswer& answer, const std::string& run) {
+  if (struck_.at(answer.number - 1).kind != Kind::kStop || answer != WishAnswer{answer.number} ||
+      has_granted_a_stop())
+    return;
+  stop_granted_at_ = now_;
+  stopped_run_ = run;
 }
 
 void Hosts::note_exit_code(std::int32_t code, const std::string& attempt) {
@@ -184,7 +187,7 @@ void Hosts::lose_disk(KeeperId id) {
 
 void Hosts::lose_keeper(KeeperId id, Duration length) {
   if (job_.checkpoints) job_.checkpoints->lose_desk(id);
-  stop_granted_at_ = kNever;  // those who knew of it may be started afresh
+  if (job_.mode == Mode::kJoin && stopped_run_.empty()) stop_granted_at_ = kNever;
   hosts_[id].back_at = now_ + length;
   hosts_[id].round = 0;
   hosts_[id].account = {};
@@ -220,9 +223,10 @@ Controller::Config Hosts::config(Controller::Post post) const {
           .time_limit = job_.time_limit};
 }
 
-void Hosts::start_ranks(KeeperId id, const std::string& attempt, const Record& record) {
+void Hosts::start_ranks(KeeperId id, const std::string& attempt, const Record& record,
+                        const std::string& run) {
   const auto [entry, is_new] =
-      attempts_.try_emplace(attempt, Attempt{record.roster, job_.work, now_});
+      attempts_.try_emplace(attempt, Attempt{record.roster, job_.work, now_, run});
   if (is_new) latest_ = attempt;
   if (is_new)
     entry->second.progress = {record.attempt, record.roster,
@@ -423,7 +427,8 @@ void Hosts::do_work() {
     const bool has_saved = run_library(*attempt);
     if (attempt->stops.empty()) attempt->work_left -= kStep;
     if (!attempt->stops.empty() && has_saved) attempt->checkpoint_left -= kStep;
-    if (attempt->stops.empty() && attempt->began > stop_granted_at_)
+    if (attempt->stops.empty() && attempt->began > stop_granted_at_ &&
+        (stopped_run_.empty() || stopped_run_ == attempt->run))
       broken_ = "a job ran on after its stop had been granted";
     if (std::exchange(attempt->is_past_init, true)) continue;
     Time& first = working_since_ == kNever ? working_since_ : resumed_at_;

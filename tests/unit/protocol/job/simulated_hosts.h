@@ -39,6 +39,7 @@ class Hosts {
     std::vector<KeeperId> roster;
     Duration work_left{};
     Time began{};
+    std::string run;
     bool is_past_init = false;
     Duration checkpoint_left = Duration::max();
     std::map<NodeId, StopRequests> stops;  // the own ones of the machines that know of any
@@ -101,7 +102,9 @@ class Hosts {
   int draw(int choices) { return static_cast<int>(random_() % choices); }
 
   Controller::Config config(Controller::Post post) const;
-  void start_ranks(KeeperId id, const std::string& attempt, const Record& record);
+  // Under --join, keepers that have all been started afresh make another run.
+  void start_ranks(KeeperId id, const std::string& attempt, const Record& record,
+                   const std::string& run = "");
   // For a keeper that has been started afresh. A host that has rebooted cannot tell.
   bool can_prove_predecessor_gone(KeeperId id) const {
     return job_.bug == Scenario::PlantedBug::kProofNotAwaited ||
@@ -118,7 +121,7 @@ class Hosts {
     if (hosts_[id].ranks) hosts_[id].ranks->has_notice = true;
   }
   bool look_at_copies(KeeperId id);
-  void note_answer(const WishAnswer& answer);
+  void note_answer(const WishAnswer& answer, const std::string& run = "");
   void note_exit_code(std::int32_t code, const std::string& attempt);
 
   const Scenario job_;
@@ -162,6 +165,7 @@ class Hosts {
   Time first_began_{};
   Time ended_at_{};
   Time stop_granted_at_ = kNever;
+  std::string stopped_run_;  // empty if it had yet to begin
   Time user_signalled_at_ = kNever;
   std::set<KeeperId> ever_signalled_;  // with SIGTERM
 };

@@ -27,8 +27,8 @@ std::string describe(const Scenario& job, const Hosts& hosts) {
   std::string text = fmt::format(
       "seed {}: {} machines, {} spares, {} restarts, grace {}, work {}, checkpoint {}, "
       "time limit {}, {} attempts, exit code {}",
-      job.seed, job.machines, job.spares, job.restarts, in_seconds(job.grace), in_seconds(job.work),
-      in_seconds(job.checkpoint.value_or(Duration{})),
+      job.seed - job.requeues, job.machines, job.spares, job.restarts, in_seconds(job.grace),
+      in_seconds(job.work), in_seconds(job.checkpoint.value_or(Duration{})),
       in_seconds(job.time_limit.value_or(Duration{})), hosts.attempts(),
       hosts.exit_code().value_or(-1));
   for (const Fault& fault : job.faults) {
@@ -141,6 +141,12 @@ TEST(SimulatedJoin, AnOrderToLeaveThatAFaultHasHeldUpIsWeighedAgain) {
 
 TEST(SimulatedJoin, TwoControllersDoNotEachSendAwayOneOfTwoHolders) {
   const Scenario job = Scenario::draw_with_copies(Mode::kJoin, 15'582);
+  EXPECT_EQ(Peers(job).run(), "");
+  EXPECT_EQ(Peers(job.requeued()).run(), "");
+}
+
+TEST(SimulatedJoin, AControllerThatTakesOverDoesNotCountOnAHolderThatHasJustLeft) {
+  const Scenario job = Scenario::draw_with_copies(Mode::kJoin, 15'581);
   EXPECT_EQ(Peers(job).run(), "");
   EXPECT_EQ(Peers(job.requeued()).run(), "");
 }

@@ -47,7 +47,8 @@ class Peers : public Hosts {
 
     void begin_attempt(NodeId /*machine*/) override {
       regrouping.set_card("");
-      world.start_ranks(id, regrouping.plan().seed, regrouping.plan());
+      world.start_ranks(id, regrouping.plan().seed, regrouping.plan(),
+                        regrouping.standing().origin);
       if (!regrouping.take_late_signals().empty()) world.hosts_[id].has_signal_pending = true;
     }
     void fail_attempt(const JobFailure& failure) override { world.fail(id, failure); }
@@ -55,7 +56,9 @@ class Peers : public Hosts {
     void stop_attempt(const StopRequests& why) override { world.stop_ranks(id, why); }
     void take_notice() override { world.take_notice(id); }
     void leave() override { world.leave(id, Leave::kDrained); }
-    void on_answer(const WishAnswer& answer) override { world.note_answer(answer); }
+    void on_answer(const WishAnswer& answer) override {
+      world.note_answer(answer, regrouping.standing().origin);
+    }
     std::string random_name() override { return std::to_string(++world.names_); }
     void say(const std::string& line) override { world.lines_.push_back(line); }
     void knock(std::int64_t round, const std::map<KeeperId, std::string>& cards) override {
