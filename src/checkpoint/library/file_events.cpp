@@ -57,6 +57,8 @@ bool FileEvents::catch_up() {
       has_writes |= (mask & kWrites) != 0;
       for (auto [key, end] = keys_.equal_range(watch); key != end; ++key) {
         if ((mask & IN_ACCESS) != 0) read_.insert(key->second);
+        if ((mask & IN_ACCESS) != 0 && !written_.contains(key->second))
+          read_first_.insert(key->second);
         if ((mask & kWrites) != 0) written_.insert(key->second);
       }
     }
@@ -65,9 +67,9 @@ bool FileEvents::catch_up() {
 }
 
 void FileEvents::skip_reads() {
-  std::set<std::uint64_t> before = read_;
+  const auto before = std::pair(read_, read_first_);
   catch_up();
-  read_ = std::move(before);
+  std::tie(read_, read_first_) = before;
 }
 
 bool FileEvents::may_have_been_written(std::uint64_t key) const {

@@ -24,12 +24,14 @@ class FileEvents {
   void skip_reads();
 
   bool was_read(std::uint64_t key) const { return read_.contains(key); }
+  bool was_read_before_any_write(std::uint64_t key) const { return read_first_.contains(key); }
   bool may_have_been_written(std::uint64_t key) const;
 
  private:
   os::KeptDescriptor queue_;
   std::multimap<int, std::uint64_t> keys_;  // by watch; a file may have several names
   std::set<std::uint64_t> read_;
+  std::set<std::uint64_t> read_first_;
   std::set<std::uint64_t> written_;
   bool has_missed_some_ = false;
 };

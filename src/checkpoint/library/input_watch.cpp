@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "checkpoint/library/settings.h"
 #include "checkpoint/store/chore.h"
 #include "checkpoint/store/fingerprint.h"
 #include "os/blocked_signals.h"
@@ -50,6 +51,11 @@ std::vector<NamedFile> named_files(bool is_under_sluice_run, Duration patience) 
   return files;
 }
 
+bool was_read_first(const NamedFile& file) {
+  return !file.is_program && !file.is_watched_by_another &&
+         (file.was_read || at_start().events.was_read_before_any_write(key_of(file.input.name)));
+}
+
 }  // namespace
 
 InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under_sluice_run,
@@ -74,6 +80,7 @@ InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under
 
   for (NamedFile& file : files_) file.plain_path = file.path.lexically_normal();
   const std::vector<NamedFile> all = files_;
+  const std::set<std::uint64_t> edited = agree_on_edits_since_reading();
   agree_on_outputs();  // a rank may have written before its machine's watch began
   for (const NamedFile& file : all) {
     if (outputs_.contains(key_of(file.input.name))) present_.push_back(file.input);
@@ -83,7 +90,12 @@ InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under
                              is_resuming_in_a_restart ? kMostInARestart : kMostBytesToRead);
   if (files_.size() <= kMostWatches) group_ = {};  // or a machine without a watch would be missed
   at_start().events.skip_reads();
-  for (const NamedFile& file : files_) present_.push_back(file.input);
+  for (const NamedFile& file : files_) {
+    present_.push_back(file.input);
+    // The program has read other bytes than we have, so no other run is known to have the same.
+    if (edited.contains(key_of(file.input.name)))
+      present_.back() = {file.input.name, draw_number() | 2};
+  }
   record_ = present_;
 }
 
@@ -126,12 +138,27 @@ std::vector<std::uint64_t> InputWatch::find_changed(const std::vector<NamedFile*
   return keys;
 }
 
+std::set<std::uint64_t> InputWatch::agree_on_edits_since_reading() {
+  FileEvents& events = at_start().events;
+  events.catch_up();
+  std::vector<NamedFile*> suspects;
+  for (NamedFile& file : files_) {
+    if (was_read_first(file) && events.may_have_been_written(key_of(file.input.name)))
+      suspects.push_back(&file);
+  }
+  const std::vector<std::uint64_t> all = team_.gather(find_changed(suspects));
+  std::set<std::uint64_t> edited(all.begin(), all.end());
+  for (NamedFile& file : files_) file.was_read |= edited.contains(key_of(file.input.name));
+  return edited;
+}
+
 std::vector<std::uint64_t> InputWatch::find_outputs(Group group) {
   std::vector<std::uint64_t> keys;
   if (std::ranges::all_of(files_, &NamedFile::is_program)) return keys;
   FileEvents& events = at_start().events;
   events.catch_up();
   const std::vector<std::uint64_t> watched = events.watched();
+  const std::set<std::uint64_t>& own_writes = at_start().own_writes.catch_up();
   std::map<std::string, int> open;
   trouble_of([&] { open = files_open_for_writing(); });
   std::vector<NamedFile*> suspects;
@@ -139,10 +166,12 @@ std::vector<std::uint64_t> InputWatch::find_outputs(Group group) {
     if (file.is_program) continue;
     const std::uint64_t key = key_of(file.input.name);
     const auto mode = open.find(file.plain_path);
-    const bool may_be_ours =
+    const bool may_have_changed_here =
         std::ranges::count(watched, key) != 0
             ? events.may_have_been_written(key)
             : !file.is_watched_by_another && key % group.members == group.place;
+    const bool may_be_ours =
+        own_writes.contains(key) || (may_have_changed_here && !was_read_first(file));
     // Fortran opens even its inputs for both. And a write through a mapping is no event.
     if (mode != open.end() && mode->second == O_WRONLY) {
       keys.push_back(key);

@@ -1,9 +1,9 @@
 // This rank's inputs: its program, its arguments and the files that they name.
 //
-// An argument may as well name the job's output or log, and nothing tells us who has changed a
+// An argument may as well name the job's output or log, and we cannot always tell who has changed a
 // file. It counts as an output once a rank has opened it only for writing, or it has been changed
-// on one of the job's machines. But one that was read there, and was unchanged at the first commit,
-// stays an input.
+// on one of the job's machines. But one that was read there first stays an input, unless a rank is
+// known to have changed it. So does any that was read, and was unchanged at the first commit.
 #pragma once
 
 #include <functional>
@@ -40,6 +40,7 @@ class InputWatch {
 
  private:
   void share_watches(NodeId machine);
+  std::set<std::uint64_t> agree_on_edits_since_reading();
   void agree_on_outputs();
   void agree_on_inputs();
   std::vector<std::uint64_t> find_changed(const std::vector<NamedFile*>& files);

@@ -130,7 +130,6 @@ std::vector<bool> choose_files_to_read(const std::vector<NamedFile>& files,
 
 // Of a long list, such as `shots/*.sgy image`, the output is most likely the odd one.
 Start::Start() : own(look_at(own_command(), "", false)), launchers(look_at_launchers_command()) {
-  if (!is_first_here()) return;
   std::map<std::pair<Path, Path>, std::map<std::string, Path>> kinds;
   std::set<std::string> names;
   for (const Command* command : {&own, &launchers}) {
@@ -144,7 +143,9 @@ Start::Start() : own(look_at(own_command(), "", false)), launchers(look_at_launc
     for (const auto& file : files) by_rarity.emplace(files.size(), file);
   }
   for (std::size_t count = 0; const auto& [rarity, file] : by_rarity) {
-    if (count++ < kMostWatches) events.watch(file.second, key_of(file.first));
+    if (count++ == kMostWatches) break;
+    own_writes.watch(file.second, key_of(file.first));
+    if (is_first_here()) events.watch(file.second, key_of(file.first));
   }
 }
 

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "checkpoint/library/file_events.h"
+#include "checkpoint/library/own_writes.h"
 #include "checkpoint/library/team.h"
 #include "checkpoint/rules/inputs.h"
 
@@ -29,7 +30,7 @@ struct NamedFile {
   bool is_program = false;
   std::optional<State> state;          // none if its server has not answered
   std::string plain_path;              // as /proc would show it, if it has no links
-  bool was_read = false;               // by a wrapper
+  bool was_read = false;               // by a wrapper, or before an early edit
   bool is_input = false;               // and so no output, whatever happens to it
   bool is_watched_by_another = false;  // rank of this machine
 };
@@ -45,6 +46,7 @@ struct Start {
   Command own;
   Command launchers;
   FileEvents events;  // only one rank of a machine watches
+  OwnWrites own_writes;
 };
 
 Start& at_start();

@@ -1,21 +1,37 @@
 """A rerun resumes only what the same job has written with the same input."""
 # Each test runs by itself.
 
+import ctypes
+import itertools
 import os
+import platform
 import re
 import shutil
 import signal
+import sys
 
 import processes
 from checkpoints.rig import SAVER, SaverTest
 from harness import wait_until
 from job_test import HYDRA, SLUICE
-from open_bug import open_bug
 
 RUN = f"{SLUICE} run -n 2 --local-nodes 2"
 MPIEXEC = " ".join(HYDRA)
 CONSENTS = {"name": "survey", "fresh": ""}, {"fresh": 0}
 TASKS = "SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID", "LSB_JOBINDEX", "SGE_TASK_ID"
+
+
+def can_tell_own_writes(folder):
+    if tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < (5, 13):
+        return False
+    libc, path = ctypes.CDLL(None), bytes(folder)
+    handle = ctypes.create_string_buffer((128).to_bytes(4, sys.byteorder), 136)
+    if libc.name_to_handle_at(-1, path, handle, ctypes.byref(ctypes.c_int()), 0) != 0:
+        return False
+    if (queue := libc.fanotify_init(0x200, os.O_RDONLY)) < 0:
+        return False
+    with os.fdopen(queue, "rb"):
+        return libc.fanotify_mark(queue, 1, ctypes.c_uint64(2), -1, path) == 0
 
 
 class ShellTest(SaverTest):
@@ -286,18 +302,41 @@ class Files(ShellTest):
         run = self.shell(f"{RUN} ./saver two", name="survey", STEPS=last)
         self.assert_finishes(run, [last], ranks=2, steps=last)
 
-    @open_bug("input-edited-before-the-first-commit", "it has resumed")
     def test_an_input_that_is_edited_on_the_jobs_host_before_its_first_commit_is_no_output(self):
+        edits = "echo other > one", "sed -i s/o/O/ one"
+        for launch, edit, waits_for in itertools.product(
+            (RUN, f"{SLUICE} run -n 2"), edits, (".", "go")
+        ):
+            with self.subTest(f"{launch}; {edit}; {waits_for}"):
+                self.begin_anew()
+                (self.directory / "go").unlink(missing_ok=True)
+                job = {"UNTIL": "never", "EVERY": 0, "interval": 600, "WAITS_FOR": waits_for}
+                env = self.variables(name="survey", READS="one start", **job)
+                run = self.start_command("sh", "-c", f"exec {launch} ./saver one", env=env)
+                self.wait_for(*(("read", 1) if waits_for == "go" else ("running", 2)))
+                self.assert_succeeds(self.start_command("sh", "-c", f"{edit}; touch go"))
+                self.wait_for("running", 2)
+                run.process.terminate()
+                self.assertEqual((run.code, len(self.steps("committed"))), (143, 1), run.err)
+                rerun = self.shell(f"{launch} ./saver one", name="survey")
+                self.assert_differs(rerun, "the file one")
+
+    def test_nor_is_one_that_is_first_read_after_a_commit(self):
         self.begin_anew()
-        job = {"UNTIL": "never", "EVERY": 0, "interval": 600, "WRITES": "one read"}
-        run = self.start_command(
-            "sh", "-c", f"{RUN} ./saver one", env=self.variables(name="survey", **job)
-        )
-        self.wait_for("running", 2)
+        run = self.commit_once(f"{RUN} ./saver one", READS="one commit")
+        self.wait_for("read", 1)
         (self.directory / "one").write_text("other")
         self.end(run, signal.SIGTERM)
-        self.shell(f"{RUN} ./saver one", name="survey")
-        self.assertEqual(self.events("resumed"), [], "it has resumed")
+        self.assert_differs(self.shell(f"{RUN} ./saver one", name="survey"), "the file one")
+
+    def test_a_file_that_a_rank_reads_and_then_rewrites_is_its_output(self):
+        if not can_tell_own_writes(self.directory):
+            self.skipTest("fanotify is refused here")
+        for when in "start", "step":
+            self.begin_anew()
+            job = {"name": "survey", "READS": "one start", "WRITES": f"one {when}"}
+            self.leave(f"{RUN} ./saver one", **job)
+            self.assert_finishes(self.shell(f"{RUN} ./saver one", **job), [3], ranks=2)
 
 
 class Requeues(SaverTest):

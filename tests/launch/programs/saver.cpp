@@ -13,6 +13,8 @@
 //   or at the end; or it
 //                 keeps it open as a log, or for reading and writing; or it only reads it, or locks
 //                 it and writes in place
+//   READS         "FILE WHEN": rank 0 reads it then, before any writing
+//   WAITS_FOR     a file, before the restore
 //   FAULT_<n>     "PHASE CALLS FIRST COUNT WIPES": in attempt n, so many MPI calls into that
 //                 restore or commit, COUNT neighbouring machines die, perhaps with their disks
 //
@@ -219,8 +221,13 @@ void write_under_lock(const std::string& path) {
 void write_output(const std::string& now) {
   std::string file;
   std::string when;
-  std::istringstream(variable("WRITES")) >> file >> when;
   if (rank != 0) return;
+  if (std::istringstream(variable("READS")) >> file >> when && when == now) {
+    std::ifstream(file).get();
+    record("read");
+  }
+  when.clear();
+  std::istringstream(variable("WRITES")) >> file >> when;
   if (when == now)
     std::ofstream(file) << std::chrono::steady_clock::now().time_since_epoch().count();
   if (now == "start" && when == "read") std::ifstream(file).get();
@@ -232,6 +239,7 @@ void write_output(const std::string& now) {
 int run() {
   State state;
   write_output("start");
+  while (!fs::exists(variable("WAITS_FOR", "."))) usleep(2000);
   if (!variable("ASKS_EARLY").empty()) raise(SIGUSR1);
   fault.enter("restore");
   const char* folder = nullptr;
