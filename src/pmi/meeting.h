@@ -12,6 +12,7 @@ namespace sluice::pmi {
 inline constexpr const char* kAgentCommand = "agent";
 inline constexpr const char* kMappingVariable = "SLUICE_PROCESS_MAPPING";
 inline constexpr const char* kProgramVariable = "SLUICE_PROGRAM";
+inline constexpr const char* kWasStoppedVariable = "SLUICE_WAS_STOPPED";  // 1 if before MPI_Init
 inline constexpr int kFirstRankSocket = 3;
 inline constexpr int kLentLauncherSocket = 4;
 

@@ -8,6 +8,8 @@
 #include "os/ancestors.h"
 #include "os/clock.h"
 #include "os/exit_status.h"
+#include "pmi/client.h"
+#include "pmi/meeting.h"
 
 namespace sluice::launch {
 
@@ -65,7 +67,7 @@ bool HostedControl::close_account() {
     signal_due_by_ = std::min(signal_due_by_, os::now() + kSignalSpread);
     if (os::now() < signal_due_by_) return false;
   }
-  if (witness_.has_had_sigterm()) {
+  if (witness_.has_had_sigterm() || pmi::number_in(pmi::kWasStoppedVariable) == 1) {
     own_.has_met_ranks = 1;
     machine_.request_stop(own_);
   }

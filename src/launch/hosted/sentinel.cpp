@@ -201,7 +201,8 @@ void run_sentinel() {
   const std::optional<int> launcher = pmi::number_in(pmi::kLauncherVariable);
   if (!launcher) refuse_usage("the library starts `sluice sentinel` by itself; see sluice --help");
   Sentinel sentinel(*launcher);
-  leave_rank("sluice-sentinel", [](pid_t) {});
+  leave_rank("sluice-sentinel",
+             [](pid_t own) { send(pmi::kFirstRankSocket, &own, sizeof own, MSG_NOSIGNAL); });
   dup2(STDIN_FILENO, STDOUT_FILENO);  // /dev/null; a filter may be waiting for the rank's to end
   sentinel.watch();
   _exit(0);

@@ -109,9 +109,7 @@ struct sigaction programs_sigterm {};
 std::atomic<pid_t> finalized_rank = 0;
 
 void note_sigterm() {
-  if (finalized_rank.load() != getpid()) return;
-  code_if_cut_short.store(os::exit_code_for_signal(SIGTERM));
-  cut_short.store(getpid());
+  if (finalized_rank.load() == getpid()) exit_as_stopped();
 }
 
 // The agent leaves at MPI_Finalize, and the program may be asked to stop as it writes its result.
@@ -138,6 +136,11 @@ void watch_programs_sigterm() {
 }
 
 }  // namespace
+
+void exit_as_stopped() {
+  code_if_cut_short.store(os::exit_code_for_signal(SIGTERM));
+  cut_short.store(getpid());
+}
 
 ExitCodeGuard::ExitCodeGuard(const Attachment& attachment) {
   if (!attachment.agent_line()) return;

@@ -9,6 +9,9 @@
 
 namespace sluice {
 
+// Makes 143 of a later exit code of 0.
+void exit_as_stopped();
+
 // The first rule holds until this object's end, which only a successful MPI_Finalize brings.
 class ExitCodeGuard {
  public:

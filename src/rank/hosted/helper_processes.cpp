@@ -17,6 +17,7 @@
 #include "os/argument_list.h"
 #include "os/resource_limits.h"
 #include "pmi/meeting.h"
+#include "rank/hosted/sentinel_line.h"
 #include "rank/output_streams.h"
 
 namespace sluice {
@@ -119,7 +120,8 @@ os::FileDescriptor start_agent(const pmi::Client& launcher, const std::string& m
   variables.insert(variables.end(),
                    {fmt::format("{}={}", pmi::kSocketVariable, pmi::kLentLauncherSocket),
                     fmt::format("{}={}", pmi::kMappingVariable, mapping),
-                    fmt::format("{}={}", pmi::kProgramVariable, program_invocation_name)});
+                    fmt::format("{}={}", pmi::kProgramVariable, program_invocation_name),
+                    fmt::format("{}={:d}", pmi::kWasStoppedVariable, has_sentinel_had_sigterm())});
   return start_helper(pmi::kAgentCommand, SOCK_SEQPACKET, variables, launcher.socket());
 }
 

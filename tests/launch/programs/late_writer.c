@@ -1,6 +1,6 @@
-/* Works where its argument says, "before" MPI_Init or "after" MPI_Finalize, there only on rank 0.
- * It does so until the file "go" exists or a signal has come, and exits with 0 either way. With a
- * second argument it commits a checkpoint. */
+/* Works where its argument says, "before" MPI_Init, "instead" of it or "after" MPI_Finalize, there
+ * only on rank 0. It does so until the file "go" exists or a signal has come, and exits with 0
+ * either way. With a second argument it commits a checkpoint. */
 #include <mpi.h>
 #include <signal.h>
 #include <sluice_checkpoint.h>
@@ -22,6 +22,7 @@ int main(int argc, char** argv) {
   signal(SIGUSR1, give_up);
   signal(SIGUSR2, give_up);
   if (strcmp(argv[1], "before") == 0) work();
+  if (strcmp(argv[1], "instead") == 0) return work(), 0;
   MPI_Init(NULL, NULL);
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);

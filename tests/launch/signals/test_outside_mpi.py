@@ -2,6 +2,7 @@
 
 # Each test runs by itself.
 
+import json
 import os
 import signal
 import time
@@ -11,7 +12,6 @@ import processes
 import ssh_hosts
 from harness import LaunchTest, endless_input, wait_until
 from job_test import BUILD, HYDRA, SLUICE
-from open_bug import open_bug
 
 WRITER = BUILD / "tests/late_writer"
 
@@ -22,7 +22,7 @@ class OnOneHost(LaunchTest):
         wrappers stay, lest mpiexec signal a stranger that has got the id of one."""
         script = 'trap : TERM; "$@"; echo code $?; until [ -e leave ]; do sleep 0.05; done'
         run = self.start_command(*HYDRA, "-n", 2, "sh", "-c", script, "sh", WRITER, where,
-                                 stdin=endless_input())
+                                 stdin=endless_input(), env={"SLUICE_REPORT": "report.json"})
         wait_until(lambda: len(run.lines("working")) == workers
                    and len(run.lines("code")) == 2 - workers, "the work")
         os.kill(run.pid, signal.SIGTERM)
@@ -35,9 +35,12 @@ class OnOneHost(LaunchTest):
     def test_sigterm_to_mpiexec_after_finalize_is_no_success(self):
         self.stop_under_mpiexec("after", 1)
 
-    @open_bug("hosted-stop-outside-mpi-exits-0", "'code 0' != 'code 143'")
     def test_nor_is_one_before_init(self):
         self.stop_under_mpiexec("before", 2)
+        self.assertEqual(json.loads((self.directory / "report.json").read_text())["exit_code"], 143)
+
+    def test_nor_is_one_after_which_the_program_never_calls_mpi(self):
+        self.stop_under_mpiexec("instead", 2)
 
     def test_any_signal_after_finalize_leaves_the_checkpoint(self):
         env = {"SLUICE_CHECKPOINT_LOCAL": str(self.directory), "SLUICE_CHECKPOINT_NAME": "one"}
