@@ -231,11 +231,3 @@ class OpenBugs(unittest.TestCase):
     @open_bug("stop-is-forgotten-by-a-keeper-that-was-away", SHOWS)
     def test_stop_is_forgotten_by_a_keeper_that_was_away(self):
         self.reproduce()
-
-    @open_bug("drain-beside-many-cuts-takes-the-only-copy", SHOWS)
-    def test_drain_beside_many_cuts_takes_the_only_copy(self):
-        self.reproduce()
-
-    @open_bug("suspended-shot-is-ended-by-another-shot", SHOWS)
-    def test_suspended_shot_is_ended_by_another_shot(self):
-        self.reproduce()

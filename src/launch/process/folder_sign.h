@@ -37,9 +37,18 @@ class FolderSign {
   // reboot: the others wait for that one. Give no number if there are no others.
   static std::string id_of_peer(const std::string& job_id, std::optional<int> machine);
 
+  // Words for a job's name and its variables. A rerun may have changed either. A job of the same
+  // task that differs in both is another shot: we wait for its ranks, but do not take its place.
+  struct Shot {
+    std::string name;
+    std::string variables;
+  };
+
   // `task` is a word that tells the jobs of a sweep apart.
-  FolderSign(std::string path, const std::string& job_id, std::string task, Duration term)
+  FolderSign(std::string path, const std::string& job_id, std::string task, Duration term,
+             Shot shot = {})
       : path_(std::move(path)),
+        shot_(std::move(shot)),
         fronts_word_(".front-" + job_id + "."),
         has_job_id_(!job_id.empty()),
         task_(std::move(task)),
@@ -75,10 +84,12 @@ class FolderSign {
   // False if there is no folder.
   bool visit_files(FunctionRef<void(int folder, const std::string& name)> visit) const;
   bool is_held(int folder, const std::string& name);
+  bool is_of_another_shot(const std::string& name) const;
   void note_files_of_task();
   void forget_the_harmless();
 
   const std::string path_;
+  const Shot shot_;
   const std::string fronts_word_;  // in the name of that file
   const bool has_job_id_;          // a machine of a `--join` has none before it has joined
   const std::string task_;

@@ -72,6 +72,17 @@ std::string task_of(const RunOptions& options) {
   return fmt::format("{:x}", hash_of(words));
 }
 
+FolderSign::Shot shot_of(const RunOptions& options) {
+  if (options.job_name.empty()) return {};
+  std::string variables;
+  for (const auto* list : {&options.environment, &options.applications.front().environment}) {
+    for (const std::string& each : *list) {
+      if (!each.starts_with("SLUICE_")) variables += each + "\n";
+    }
+  }
+  return {fmt::format("{:x}", hash_of(options.job_name)), fmt::format("{:x}", hash_of(variables))};
+}
+
 std::string id_in_pulse(const RunOptions& options) {
   if (!options.join || options.restarts == 0) return options.job_id;
   return FolderSign::id_of_peer(
@@ -126,7 +137,7 @@ OrphanSign::OrphanSign(const RunOptions& options)
       in_folder_(hidden_folder(options, "orphans"), options.job_id, task_of(options),
                  term_of(options)),
       pulse_(hidden_folder(options, "fronts"), id_in_pulse(options), task_of(options),
-             term_of(options)),
+             term_of(options), shot_of(options)),
       is_joining_(options.join.has_value()),
       least_wait_(longest_wait_for_orphans(options)),
       began_(os::now()) {

@@ -78,6 +78,22 @@ class LongTerms(ssh_hosts.SshTest):
     def test_nor_under_join(self):
         self.wake_beside_the_rerun(lambda: self.start_nodes(2, "-n", 2, "--restarts", 1, *PROGRAM))
 
+    def test_another_shot_does_not_take_a_frozen_jobs_place(self):
+        def shot(name):
+            return "--job-name", name, "--env", f"SHOT={name}", *PROGRAM
+
+        old = self.start_nodes(2, "-n", 2, "--restarts", 1, "--grace", 0, *shot("one"))
+        wait_until(lambda: all(run.lines("ready") for run in old), "the ranks")
+        wait_until(lambda: len(list(self.directory.glob(".sluice-fronts-*/*"))) == 2, "the pulses")
+        frozen = list(self.processes())
+        processes.send_signal(frozen, signal.SIGSTOP)
+        new = self.start("-n", 1, *shot("two"))
+        processes.wait_until(lambda: new.out or new.process.poll(), 150, "the other shot")
+        processes.send_signal(frozen, signal.SIGCONT)
+        processes.wait_until(lambda: any(run.process.poll() for run in old)
+                             or all(len(run.lines("ready")) > 1 for run in old), 150, "a restart")
+        self.assertEqual([len(run.lines("ready")) for run in old], [2, 2], old[0].err)
+
     def test_a_rebooted_machine_does_not_wait_for_the_file_on_its_own_disk(self):
         def start(host):
             (self.directory / str(host)).mkdir(exist_ok=True)
