@@ -6,8 +6,11 @@
 #include <csignal>
 
 #include "checkpoint/store/desk.h"
+#include "os/clock.h"
+#include "os/host_name.h"
 #include "os/kept_descriptor.h"
 #include "os/mapping.h"
+#include "protocol/job/outcome.h"
 
 namespace sluice::launch {
 namespace {
@@ -17,6 +20,7 @@ using checkpoint::Desk;
 Desk* desk = nullptr;
 bool has_only_notice = false;
 int descriptor = -1;
+Time stopped_at = kNever;
 
 }  // namespace
 
@@ -94,6 +98,21 @@ const Desk* checkpoint_desk() { return desk; }
 bool has_rank_had_sigterm_at_desk() { return desk && desk->has_rank_had_sigterm; }
 
 bool has_work_finished_at_desk() { return desk && desk->work == Desk::Work::kFinished; }
+
+bool has_commit_to_share() { return desk && !desk->is_drained && desk->has_commit_to_share(); }
+
+void note_jobs_stop() { stopped_at = std::min(stopped_at, os::now()); }
+
+std::string share_commit_if_stopped(int exit_code, Duration grace) try {
+  if (is_code_of_a_stop(exit_code)) note_jobs_stop();
+  if (exit_code != 0 && stopped_at != kNever && os::now() < stopped_at + grace &&
+      has_commit_to_share())
+    desk->share_commit(stopped_at + grace);
+  return "";
+} catch (const std::runtime_error& error) {
+  return fmt::format("{} could not copy its part of checkpoint {} to the shared folder: {}",
+                     os::host_name(), desk->ledger().value().newest.number, error.what());
+}
 
 bool has_copies_to_remove() { return desk && desk->work != Desk::Work::kUnfinished; }
 

@@ -46,8 +46,12 @@ const char* Checkpoints::restore() {
   sweeper_.wait();
   draft_.reset();
   has_restored_ = false;
-  if (job_.desk && job_.is_first_on_machine())
-    job_.desk->shares_every_commit = sharing_ && job_.shares_every_commit();
+  if (Desk* const desk = job_.desk; desk && job_.is_first_on_machine()) {
+    desk->shares_every_commit = sharing_ && job_.shares_every_commit();
+    desk->shared = {};
+    if (sharing_)
+      sharing_->shelf().path().native().copy(desk->shared.data(), desk->shared.size() - 1);
+  }
   checkpoint::restore(job_, sharing_ ? &*sharing_ : nullptr);
   has_restored_ = true;
   const Stamp& newest = job_.ledger.newest;
@@ -320,6 +324,7 @@ void Checkpoints::share(const Ballot& result, bool is_last) {
   trouble_of([&] { sharing_->note_first_commit(job_.ledger); });  // its copy will tell
   const bool is_awaited = is_last || job_.shares_every_commit();
   if (!is_awaited && result.is_sharing != 0) return;
+  if (is_awaited) spare_keeper_the_sharing();
   if (sharing_->in_progress() != stamp) {
     finish_sharing();
     if (sharing_->has(stamp)) return;
@@ -349,7 +354,12 @@ void Checkpoints::start_sharing_newest() {
   sharing_->start(newest);
 }
 
+void Checkpoints::spare_keeper_the_sharing() const {
+  if (job_.desk && job_.is_first_on_machine()) job_.desk->last_shared = job_.ledger.newest;
+}
+
 void Checkpoints::share_newest() {
+  spare_keeper_the_sharing();
   start_sharing_newest();
   finish_sharing();
 }
@@ -423,11 +433,7 @@ bool Checkpoints::may_have_strays() const {
 void Checkpoints::leave_end_to_launcher() const {
   Desk* const desk = job_.desk;
   if (!desk || !job_.is_first_on_machine()) return;
-  desk->shared = {};
-  if (sharing_ && team_.rank() == 0)
-    folder_of(job_.settings.shared, job_.id)
-        .native()
-        .copy(desk->shared.data(), desk->shared.size() - 1);
+  desk->marks_shared = sharing_ && team_.rank() == 0;
   desk->has_strays = may_have_strays();
   desk->work = Desk::Work::kFinished;
 }

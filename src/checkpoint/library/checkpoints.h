@@ -42,6 +42,7 @@ class Checkpoints {
   void share(const Ballot& result, bool is_last);
   void finish_sharing();
   void start_sharing_newest();
+  void spare_keeper_the_sharing() const;
   void share_newest();
   void sweep();
   void end_commit();

@@ -41,7 +41,9 @@ struct Desk {
   std::atomic<std::uint64_t> job = 0;
   std::atomic<Work> work = Work::kUnfinished;
   std::array<char, 2048> shelf{};   // its path; valid unless the work is unfinished
-  std::array<char, 2048> shared{};  // on the machine that is to mark that folder as finished
+  std::array<char, 2048> shared{};  // the job's shelf in that folder, if it has one
+  bool marks_shared = false;        // as finished; one machine does
+  Stamp last_shared;                // the ranks have waited for its copy there, or still do
   bool has_strays = false;  // machines that have left the job may still have its checkpoints
   std::atomic<std::uint32_t> notes = 0;
   std::array<Ledger, 2> ledgers{};
@@ -56,6 +58,10 @@ struct Desk {
 
   // For a job that has ended with exit code 0. Even that one may have been told to stop early.
   void remove_copies_if_finished() const;
+  // For a job that is stopped while no ranks could copy its newest commit to the shared folder. The
+  // second copies this machine's pieces, and throws if that fails or takes until `deadline`.
+  bool has_commit_to_share() const;
+  void share_commit(Time deadline) const;
   // For a machine that is drained, and so will never hear how the job ends.
   void mark_shelf_as_left() const;
 };

@@ -36,7 +36,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WishAnswer, number, refusal, why_it_waits)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Copies::Name, epoch, number, lineage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Copies, epoch, name, ranks, pieces)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Account, ranks, leave, is_predecessor_gone, awaits_exit_code,
-                                   copies, wish, signalled_at_ns, written_at_ns)
+                                   has_commit_to_share, copies, wish, signalled_at_ns,
+                                   written_at_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Loss, attempt, machine, keeper, host)
 
 namespace launch {

@@ -37,6 +37,7 @@ Front::Front(const RunOptions& options, Console& console, RankSessions& sessions
                     [this](KeeperId keeper) {
                       controller_.on_line_closed(keeper);
                       if (dismissed_with_) removers_.erase(keeper);
+                      sharers_.erase(keeper);
                     },
                     std::bind_front(&Front::on_successor, this)}),
       whereabouts_(options.keepers()) {
@@ -101,7 +102,8 @@ Ending Front::run() {
   const Report final_report = report(outcome);
   // The output or the report may yet fail. Nobody may have heard of a success by then, and no
   // checkpoint may have been removed.
-  if (final_report.exit_code == 0) removers_ = controller_.keepers_that_await_exit_code(os::now());
+  if (final_report.exit_code == 0)
+    removers_ = controller_.keepers_in_reach_with(&Account::awaits_exit_code, os::now());
   if (final_report.exit_code == 0 && (is_any_keeper_watched_ || !removers_.empty())) {
     tell_keepers(Word::kOver);
   } else {
@@ -317,9 +319,19 @@ Outcome Front::final_outcome() {
   return outcome;
 }
 
+void Front::await_sharing(int exit_code) {
+  if (!is_code_of_a_stop(exit_code) && controller_.interrupted_by() != SIGTERM) return;
+  sharers_ = controller_.keepers_in_reach_with(&Account::has_commit_to_share, os::now());
+  const Time due_by = os::now() + options_.grace + kFarewellLimit;
+  while (!sharers_.empty() && starter_->has_processes() && os::now() < due_by &&
+         !controller_.has_user_waited_enough(os::now()))
+    turn(kNever);
+}
+
 void Front::dismiss_keepers(int exit_code) {
   dismissed_with_ = exit_code;
   tell_keepers(Word::kDismiss, exit_code);
+  if (exit_code != 0) await_sharing(exit_code);
   // Once srun runs again it may have the step killed, in the middle of a removal.
   const Time removals_due_by = os::now() + kRemovalLimit;
   while (exit_code == 0 && !removers_.empty() && starter_->has_processes() &&

@@ -36,6 +36,7 @@ class Front : private Controller::Port {
   void on_child_exited(const EndedChild& child);
   void tell_machines(Word word, const Message& body = {});
   void tell_keepers(Word word, const Message& body = {});
+  void await_sharing(int exit_code);
   void dismiss_keepers(int exit_code);
   Outcome final_outcome();
   KeepersDoor::Handlers door_handlers();
@@ -90,6 +91,7 @@ class Front : private Controller::Port {
   std::int32_t spares_told_of_ = options_.spares;
   std::optional<int> dismissed_with_;
   bool is_any_keeper_watched_ = false;
+  std::set<KeeperId> sharers_;   // of a stopped job's commit
   std::set<KeeperId> removers_;  // of checkpoints, until they have hung up
   Time grace_ends_at_{};         // after the latest failure
 };

@@ -63,7 +63,8 @@ struct Account {
   // It has been started afresh, and has proven that no process is left of the keeper that had its
   // seat, nor of that one's ranks.
   bool is_predecessor_gone = false;
-  bool awaits_exit_code = false;  // the final one, to remove its checkpoints if that is 0
+  bool awaits_exit_code = false;     // the final one, to remove its checkpoints if that is 0
+  bool has_commit_to_share = false;  // if the job is stopped now
   Copies copies;
   Wish wish;
   // On the keeper's clock: when it last had SIGUSR1 and SIGUSR2 itself, and when it wrote this.

@@ -228,11 +228,11 @@ bool Controller::is_any_out_of_reach(Time now) const {
       keepers_, [now](const Keeper& keeper) { return now - keeper.heard_at > kFresh; });
 }
 
-std::set<KeeperId> Controller::keepers_that_await_exit_code(Time now) const {
+std::set<KeeperId> Controller::keepers_in_reach_with(bool Account::*flag, Time now) const {
   std::set<KeeperId> all;
   for (KeeperId id = 0; id < std::ssize(keepers_); ++id) {
     const Keeper& keeper = keepers_[id];
-    if (keeper.account.awaits_exit_code && !keeper.is_line_closed && !keeper.why_gone &&
+    if (keeper.account.*flag && !keeper.is_line_closed && !keeper.why_gone &&
         now - keeper.heard_at <= kFresh)
       all.insert(id);
   }

@@ -155,8 +155,8 @@ class Controller {
   // Whether its host may have rebooted, and would be of use.
   bool needs_successor(KeeperId keeper, Time now) const;
   bool is_any_out_of_reach(Time now) const;
-  std::set<KeeperId> keepers_that_await_exit_code(Time now) const;  // and are in reach
-  bool may_all_have_died(Time now) const;                           // by their silence
+  std::set<KeeperId> keepers_in_reach_with(bool Account::*flag, Time now) const;
+  bool may_all_have_died(Time now) const;  // by their silence
   // Past if its ranks are known to be gone, or have no lease.
   Time end_of_open_lease(KeeperId keeper) const;
   int interrupted_by() const { return interrupted_by_; }

@@ -10,6 +10,9 @@ namespace sluice {
 inline constexpr std::int32_t kExitLostMachine = 75;
 inline constexpr std::int32_t kExitTimeLimit = 124;  // as timeout(1) has it
 inline constexpr std::int32_t kExitStopped = 143;    // as a shell has it for SIGTERM
+constexpr bool is_code_of_a_stop(std::int32_t code) {
+  return code == kExitStopped || code == kExitTimeLimit;
+}
 // In JobFailure::declared_by, for a failure that no agent knows of yet.
 inline constexpr NodeId kDeclaredByLauncher = -1;
 

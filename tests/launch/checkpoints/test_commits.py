@@ -2,6 +2,7 @@
 # Each test runs by itself.
 
 import fcntl
+import itertools
 import os
 import shutil
 import signal
@@ -16,7 +17,6 @@ import ssh_hosts
 from checkpoints.rig import SAVER, SaverTest
 from harness import wait_until
 from job_test import BUILD, SANITIZED, SLUICE, SOURCE
-from open_bug import open_bug
 
 COMMITTER = BUILD / "tests/committer"
 UNRECEIVED = "1 of the program's messages have been sent and not received"
@@ -254,6 +254,9 @@ class SharedFolder(Scene, SaverTest):
         self.assertEqual(failures, [True] * 4, run.err)
 
 
+LOADS_FOR_EVER = "sh", "-c", '[ $SLUICE_ATTEMPT = 0 ] && exec "$0"; touch loading; exec sleep 600'
+
+
 class Stops(SaverTest):
     def leave_after_a_shared_commit(self, *command):
         """The next commit is not the shared folder's turn."""
@@ -274,12 +277,46 @@ class Stops(SaverTest):
         self.assertEqual(run.code, 143, run.err)
         self.assertEqual(len(self.stored("2-*/*.manifest", "far")), 4, "the last commit is local")
 
-    @open_bug("stop-between-attempts-is-not-shared", "the last commit is local")
     def test_a_stop_before_the_next_restore_is_shared(self):
-        loads_for_ever = '[ $SLUICE_ATTEMPT = 0 ] && exec "$0"; touch loading; exec sleep 600'
-        run = self.leave_after_a_shared_commit("sh", "-c", loads_for_ever, SAVER)
+        run = self.leave_after_a_shared_commit(*LOADS_FOR_EVER, SAVER)
         wait_until((self.directory / "loading").exists, "the next attempt")
         self.assert_last_commit_is_shared(run)
+        shutil.rmtree(self.directory / "local")
+        (last,) = self.steps("committed")[-1:]
+        rerun = self.start(
+            *("-n", 4, "--local-nodes", 4, *LOADS_FOR_EVER, SAVER),
+            env=self.variables(shared="far", STEPS=last),
+        )
+        self.assert_finishes(rerun, [last], steps=last)
+
+    def test_so_is_one_after_a_loss_however_it_is_asked_for(self):
+        line = "-n", 2, "--restarts", 1, "--spares", 1, "--grace", 600, *LOADS_FOR_EVER, SAVER
+        for is_join, way in itertools.product((False, True), ("stop", "sigterm")):
+            with self.subTest(is_join=is_join, way=way):
+                for folder in "local", "far", *"abc":
+                    shutil.rmtree(self.directory / folder, ignore_errors=True)
+                (self.directory / "loading").unlink(missing_ok=True)
+                job = {"shared": "far", "UNTIL": "never", "EVERY": 0, "interval": 600}
+                if is_join:
+                    runs = self.saver_on("abc", "--grace", 600, *LOADS_FOR_EVER, spares=1, **job).runs
+                else:
+                    runs = [self.start("--local-nodes", 2, *line, env=self.variables(**job))]
+                self.wait_for("running", 2)
+                os.kill(self.ranks()[0], signal.SIGUSR1)
+                wait_until(lambda: len(self.stored("*/*.manifest", "far")) == 2, "the first copy")
+                self.wait_for("committed", 2)
+                os.kill(self.ranks()[0], signal.SIGUSR1)
+                self.wait_for("committed", 4)
+                os.kill(self.ranks()[1], signal.SIGKILL)
+                wait_until((self.directory / "loading").exists, "the next attempt")
+                self.assertEqual(self.stored("2-*", "far"), [])
+                if way == "stop":
+                    self.assertEqual(self.start_command(SLUICE, "stop").code, 0)
+                else:
+                    processes.send_signal([run.pid for run in runs], signal.SIGTERM)
+                for run in runs:
+                    run.process.wait(120)
+                self.assertEqual(len(self.stored("2-*/*.manifest", "far")), 2, runs[0].err)
 
 
 class StopsOverSsh(SaverTest, ssh_hosts.SshTest):
