@@ -153,8 +153,9 @@ const char* Checkpoints::begin() {
   return drafts_folder_.c_str();
 }
 
+// A slow rank may vote after the SIGTERM of a drain, and the leaving machine's ranks before it.
 std::vector<NodeId> Checkpoints::leaving_machines(const Ballot& result) const {
-  if (result.is_leaving == 0) return {};
+  if (result.is_leaving == 0 && result.is_stopping == 0) return {};
   std::vector<NodeId> own;
   if (job_.is_first_on_machine() && job_.desk && job_.desk->is_leaving)
     own.push_back(job_.machine());

@@ -4,6 +4,7 @@
 
 import random
 import signal
+import time
 from pathlib import Path
 
 import network
@@ -67,15 +68,21 @@ class Table(SaverTest):
         self.await_departure(2)
         self.finish()
 
-    def check_one_commit_serves_all_notices(self):
-        """Hosts 1 and 3 hold each other's copies. All drains are typed on one host."""
+    def check_one_commit_serves_all_notices(self, has_begun=False):
+        """Hosts 1 and 3 hold each other's copies. All drains are typed on one host. If the commit
+        has begun, all ranks but the slow one are in it before the first notice."""
         self.begin(4, 3)
         (self.directory / "loaded").unlink()
         slow = self.ranks()[2]
-        processes.send_signal([slow], signal.SIGSTOP)
+        if has_begun:
+            (self.directory / "stop-2").touch()
+        else:
+            processes.send_signal([slow], signal.SIGSTOP)
+        wait_until(lambda: processes.status(slow)["State"][0] == "T", "the rank to stop")
         self.assert_succeeds(self.drain(0, 2))
         drains = [self.drain(host, 2) for host in (1, 3)]
         wait_until(lambda: all(each.out for each in drains), "them to wait")
+        time.sleep(1)  # their hosts get the notices by another way than these answers
         processes.send_signal([slow], signal.SIGCONT)
         self.assert_succeeds(*drains)  # with no restore
         (self.directory / "loaded").touch()
@@ -118,6 +125,9 @@ class OverSsh(Table, ssh_hosts.SshTest):
     def test_one_commit_serves_all_notices(self):
         self.check_one_commit_serves_all_notices()
 
+    def test_so_does_one_that_has_begun(self):
+        self.check_one_commit_serves_all_notices(has_begun=True)
+
     def test_drains_in_a_row(self):
         self.check_drains_in_a_row()
 
@@ -146,6 +156,9 @@ class UnderJoin(Table, ssh_hosts.HostsTest):
 
     def test_one_commit_serves_all_notices(self):
         self.check_one_commit_serves_all_notices()
+
+    def test_so_does_one_that_has_begun(self):
+        self.check_one_commit_serves_all_notices(has_begun=True)
 
     def test_drains_in_a_row(self):
         self.check_drains_in_a_row()

@@ -18,7 +18,8 @@
 //   FAULT_<n>     "PHASE CALLS FIRST COUNT WIPES": in attempt n, so many MPI calls into that
 //                 restore or commit, COUNT neighbouring machines die, perhaps with their disks
 //
-// Every rank appends what happens to the file "record".
+// Every rank appends what happens to the file "record". One that finds the file "stop-RANK" stops
+// itself just before its next commit.
 #include <fcntl.h>
 #include <mpi.h>
 #include <sluice_checkpoint.h>
@@ -192,6 +193,7 @@ void write_checkpoint(const State& state) {
   if (mistake == "pipe") mkfifo((folder / "pipe").c_str(), 0600);
   if (mistake == "huge") std::ofstream(folder / "huge") << std::string(20 << 20, 'h');
   if (mistake == "swells") std::ofstream(folder / "huge") << std::string(5 << 20, 'h');
+  if (std::error_code absent; fs::remove("stop-" + std::to_string(rank), absent)) raise(SIGSTOP);
   if (const int code = sluice_checkpoint_commit()) return record_error("commit", code);
   record("committed " + std::to_string(state.step));
 }
