@@ -108,10 +108,6 @@ class OpenBugs(unittest.TestCase):
     def test_cancels_walk_the_backlog(self):
         self.reproduce()
 
-    @open_bug("each-message-wakes-every-thread", SHOWS)
-    def test_each_message_wakes_every_thread(self):
-        self.reproduce()
-
     @open_bug("changing-wildcards-walk-the-pool", SHOWS)
     def test_changing_wildcards_walk_the_pool(self):
         self.reproduce()

@@ -47,7 +47,7 @@ bool Controller::on_heard(KeeperId keeper, Time spoke_at, Time now) {
     if (now - heard.stirred_at < kPulseInterval / 2) return false;
   }
   heard.heard_at = now;
-  heard.spoke_at = spoke_at;
+  heard.spoke_at = std::max(heard.spoke_at, spoke_at);
   heard.is_line_closed = false;
   if (calls_due_by_ == kNever) calls_due_by_ = now + config_.start_timeout;
   return heard.state != State::kBusy || heard.machine.has_value();
@@ -80,7 +80,7 @@ void Controller::on_account(KeeperId keeper, const Account& account, Time heard_
     kept_signals_.on_keepers_signal(machine_of(keeper) ? std::optional(keeper) : std::nullopt,
                                     signal, heard_at - Duration(account.written_at_ns - at_ns));
   }
-  answer_wish_of(keeper, heard_at);
+  answer_wish_of(keeper, std::max(heard_at, last_awake_));
   if (before.ranks.outcome) return;
   if (machine_of(keeper) && ranks.attempt == record_.attempt) {
     kept_signals_.on_account(keeper, ranks);

@@ -90,7 +90,7 @@ class Controller {
 
   // For any sign of life. Returns whether the keeper's lease may be renewed.
   bool on_heard(KeeperId keeper, Time now) { return on_heard(keeper, now, now); }
-  // For one that came earlier, as before a take-over. It cannot vouch for the time since.
+  // A drain counts on a keeper only if that has spoken to its controller since it was asked for.
   bool on_heard(KeeperId keeper, Time spoke_at, Time now);
   // It has no ranks, and can take part in an attempt; or it has none and cannot just now.
   void on_ready(KeeperId keeper, bool is_on_our_host = false);

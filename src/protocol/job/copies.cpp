@@ -59,11 +59,25 @@ bool CopyMap::is_whole_on(const std::vector<bool>& is_there) const {
   return latest_.name.number == 0 || is_whole_on(latest_, is_there);
 }
 
+// A keeper tells only of its newest commit. If that was cut short, it has the one before it too.
+void CopyMap::seat_all_with_pieces(std::vector<KeeperId>& roster,
+                                   const std::vector<bool>& is_fit) const {
+  const auto has_pieces = [this](KeeperId keeper) {
+    return reports_[keeper].name.lineage == latest_.name.lineage &&
+           !reports_[keeper].pieces.empty();
+  };
+  for (KeeperId keeper = 0; keeper < std::ssize(reports_); ++keeper) {
+    if (!is_fit[keeper] || !has_pieces(keeper) || std::ranges::count(roster, keeper) > 0) continue;
+    if (const auto seat = std::ranges::find_if_not(roster, has_pieces); seat != roster.end())
+      *seat = keeper;
+  }
+}
+
 void CopyMap::seat_holders(std::vector<KeeperId>& roster, const std::vector<KeeperId>& before,
                            const std::vector<bool>& is_fit) const {
   const auto wanted = std::ranges::find_if(
       checkpoints_, [&](const Copies& each) { return is_whole_on(each, is_fit); });
-  if (wanted == checkpoints_.end()) return;
+  if (wanted == checkpoints_.end()) return seat_all_with_pieces(roster, is_fit);
   std::vector<bool> is_seated(reports_.size());
   for (const KeeperId keeper : roster) is_seated[keeper] = true;
   std::vector<int> counts = count_copies(*wanted, is_seated);

@@ -53,6 +53,7 @@ class CopyMap {
 
  private:
   std::vector<int> count_copies(const Copies& wanted, const std::vector<bool>& is_there) const;
+  void seat_all_with_pieces(std::vector<KeeperId>& roster, const std::vector<bool>& is_fit) const;
   bool is_whole_on(const Copies& wanted, const std::vector<bool>& is_there) const;
 
   const std::vector<Copies> reports_;

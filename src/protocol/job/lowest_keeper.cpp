@@ -15,6 +15,16 @@ void Regrouping::take_control(Time now) {
   }
 }
 
+// Its orders and answers must not come to life if we take over again.
+void Regrouping::yield_control() {
+  if (!controller_) return;
+  controller_.reset();
+  for (Peer& peer : peers_) {
+    peer.sent_away_until_ns = 0;
+    peer.answer = {};
+  }
+}
+
 void Regrouping::tell_controller(KeeperId keeper, Time now) {
   const bool is_own = keeper == self_;
   if (is_own) own_.account.written_at_ns = (now - Time{}).count();
@@ -35,7 +45,9 @@ void Regrouping::tell_controller(KeeperId keeper, Time now) {
   peers_[keeper].is_new_to_controller = false;
   const bool is_fresh = hears(keeper, now);
   const Time heard_at = is_own ? now : peers_[keeper].heard_at;
-  if (is_fresh) controller_->on_heard(keeper, heard_at, now);
+  // Until it has heard us, another controller can send it away.
+  const bool follows_us = is_own || standing.reaches == self_;
+  if (is_fresh) controller_->on_heard(keeper, follows_us ? heard_at : Time{}, now);
   Account account =
       knows_plan ? standing.account
                  : Account{.leave = standing.account.leave, .copies = standing.account.copies};
@@ -57,6 +69,15 @@ void Regrouping::repeat_missed_drains(Time now) {
   }
 }
 
+bool Regrouping::hears_enough_to_restart(Time now) const {
+  std::int32_t staying = 0;
+  for (KeeperId keeper = 0; keeper < std::ssize(peers_); ++keeper) {
+    const Standing* standing = fresh_standing(keeper, now);
+    staying += standing && standing->account.leave == Leave::kNone;
+  }
+  return staying >= config_.machines;
+}
+
 void Regrouping::run_controller(Time now) {
   if (!controller_) take_control(now);
   tell_controller(self_, now);
@@ -66,6 +87,11 @@ void Regrouping::run_controller(Time now) {
   repeat_missed_drains(now);
   controller_->advance(now);
   own_.spares_left = controller_->spares_left();
+  // Each take-over begins the wait for the silent anew, and the others must not give up meanwhile.
+  if (own_.awaits_restart() && controller_->is_running() && hears_enough_to_restart(now)) {
+    own_.has_enough = true;
+    waiting_since_ = now;
+  }
 
   const Outcome& outcome = controller_->outcome();
   const News news = controller_->is_over()                             ? News::kJobsEnd

@@ -295,24 +295,34 @@ std::set<int> Regrouping::take_late_signals() {
 // A stop needs no controller, and spreads with the standings.
 void Regrouping::on_wish(const Wish& wish) {
   own_.account.wish = wish;
-  if (wish.is_a_stop()) obey({.by_user = 1}, false);
+  if (!wish.is_a_stop()) return;
+  has_ended_unasked_ |= own_.news == News::kJobsEnd && own_.stop.by_user == 0;
+  obey({.by_user = 1}, false);
 }
 
 // Until it is certain, we may be the ones who are cut off, and the job may go on without us. And
-// those who know of it could all be started afresh, so it must also have reached the ranks.
+// those who know of it could all be started afresh, so it must also have reached the ranks. A
+// machine that it never reaches would restart the job with any whose command is run again.
 void Regrouping::confirm_stop() {
   if (own_.stop.by_user == 0) return;
   const auto others = std::ranges::count_if(
       peers_, [](const Peer& peer) { return peer.standing && peer.standing->stop.by_user != 0; });
   own_.is_stop_certain |= others >= config_.spares;
   const auto has_stop = [this](KeeperId keeper) {
-    const std::optional<Standing>& other = peers_[keeper].standing;
-    return keeper == self_ || (other && other->stop.by_user != 0);
+    const Peer& peer = peers_[keeper];
+    const std::optional<Standing>& other = peer.standing;
+    return keeper == self_ || peer.is_gone || peer.is_line_closed ||
+           (other && (other->stop.by_user != 0 || other->account.leave != Leave::kNone));
   };
   own_.has_stop_reached_all |= std::ranges::all_of(plan_.roster, has_stop);
   if (!own_.is_stop_certain || !own_.account.wish.is_a_stop()) return;
-  if (own_.has_stop_reached_all || own_.news == News::kJobsEnd)
+  if (own_.has_stop_reached_all || has_ended_unasked_)
     return take_answer({own_.account.wish.number});
+  if (ended_at_ <= last_awake_ - 2 * kFresh) {
+    return take_answer({own_.account.wish.number,
+                        "the job has ended here, but one of its machines is out of reach; if that "
+                        "still runs, end its command, or it may restart the job"});
+  }
   if (stop_overdue_at_ == kNever) stop_overdue_at_ = last_awake_ + 2 * kPulseInterval;
   if (last_awake_ >= stop_overdue_at_)
     take_answer({own_.account.wish.number, "", "some machine has not heard of it yet"});
@@ -359,7 +369,7 @@ void Regrouping::advance(Time now) {
   own_.may_run_elsewhere = may_run_elsewhere(now, false);
   own_.may_have_run_elsewhere = may_run_elsewhere(now, true);
   if (own_.sees_it_run) waiting_since_ = now;
-  if (own_.reaches != self_) controller_.reset();
+  if (own_.reaches != self_) yield_control();
   if (own_.reaches == self_ && own_.news != News::kJobsEnd) run_controller(now);
 
   confirm_stop();
@@ -507,8 +517,10 @@ bool Regrouping::is_over(Time now, bool is_hurried) const {
   const Duration patience = is_hurried ? kFresh : kDefaultSilenceLimit + 2 * kFresh;
   if (now - ended_at_ > patience) return true;
   return !own_.account.wish.is_a_stop() && std::ranges::all_of(peers_, [&](const Peer& peer) {
-    return !peer.standing || peer.standing->news == News::kJobsEnd ||
-           ended_at_ - peer.heard_at > patience;
+    return !peer.standing || ended_at_ - peer.heard_at > patience ||
+           (peer.standing->news == News::kJobsEnd &&
+            !(own_.reaches == self_ && peer.standing->account.wish.is_a_stop() &&
+              !peer.is_line_closed));
   });
 }
 

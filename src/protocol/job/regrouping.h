@@ -211,7 +211,9 @@ class Regrouping : private Controller::Port {
 
   // lowest_keeper.cpp: the controller, while it runs here.
   void take_control(Time now);
+  void yield_control();
   void tell_controller(KeeperId keeper, Time now);
+  bool hears_enough_to_restart(Time now) const;
   void run_controller(Time now);
   void repeat_missed_drains(Time now);
   std::map<KeeperId, std::string> targets_of(KeeperId keeper) const;
@@ -243,8 +245,9 @@ class Regrouping : private Controller::Port {
   std::set<int> late_signals_;        // these may have come too late for the next plan
   std::map<int, Time> idle_signals_;  // these came while only others seemed to have ranks
   bool may_restart_ = true;
-  bool has_ranks_ = false;  // perhaps of an earlier plan
-  Time quiet_since_;        // kNever in a sound attempt
+  bool has_ended_unasked_ = false;  // before the user's stop came
+  bool has_ranks_ = false;          // perhaps of an earlier plan
+  Time quiet_since_;                // kNever in a sound attempt
   Time accepted_at_{};
   Time settled_at_{};             // in plan_: when we adopted it, or began its attempt
   Time backed_at_ = Time::min();  // when plan_ was last known to be so

@@ -102,6 +102,7 @@ TEST(Regrouping, ANewControllerJudgesNoDrainBeforeTheSparesCanHaveCalled) {
     next.on_wish({.number = 1, .drained_host = "leaver"});
     Standing machine = first.standing();
     machine.keeper = 2;
+    machine.reaches = spare.reaches = 1;
     for (seconds age = 0s; age <= late; ++age) {
       next.on_heard(machine, nullptr, start + age);
       for (spare.keeper = 3; spare.keeper < (age < late ? 4 : 5); ++spare.keeper)

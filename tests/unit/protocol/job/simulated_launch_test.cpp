@@ -40,6 +40,17 @@ std::string describe(const Scenario& job, const Hosts& hosts) {
   return text;
 }
 
+// Returns the first broken promise, with its story.
+std::string run_with_requeues(Scenario job) {
+  for (int launches = 0; launches < 3; ++launches, job = job.requeued()) {
+    const std::unique_ptr<Hosts> hosts = launch(job);
+    if (const std::string broken = hosts->run(); !broken.empty())
+      return fmt::format("{}, in launch {} with {}", broken, launches, describe(job, *hosts));
+    if (hosts->has_succeeded()) break;
+  }
+  return "";
+}
+
 class SimulatedLaunch : public testing::TestWithParam<Mode> {
  protected:
   static std::unique_ptr<Hosts> outlive(Scenario job) {
@@ -59,17 +70,6 @@ class SimulatedLaunch : public testing::TestWithParam<Mode> {
       if (launch(job)->run().starts_with(complaint)) return true;
     }
     return false;
-  }
-
-  // Returns the first broken promise, with its story.
-  static std::string run_with_requeues(Scenario job) {
-    for (int launches = 0; launches < 3; ++launches, job = job.requeued()) {
-      const std::unique_ptr<Hosts> hosts = launch(job);
-      if (const std::string broken = hosts->run(); !broken.empty())
-        return fmt::format("{}, in launch {} with {}", broken, launches, describe(job, *hosts));
-      if (hosts->has_succeeded()) break;
-    }
-    return "";
   }
 
   static Scenario with_copies(Scenario job) {
@@ -145,10 +145,44 @@ TEST(SimulatedJoin, TwoControllersDoNotEachSendAwayOneOfTwoHolders) {
   EXPECT_EQ(Peers(job.requeued()).run(), "");
 }
 
-TEST(SimulatedJoin, AControllerThatTakesOverDoesNotCountOnAHolderThatHasJustLeft) {
-  const Scenario job = Scenario::draw_with_copies(Mode::kJoin, 15'581);
-  EXPECT_EQ(Peers(job).run(), "");
-  EXPECT_EQ(Peers(job.requeued()).run(), "");
+TEST(SimulatedJoin, AChangeOfControllerDoesNotLetBothHoldersOfAPieceGo) {
+  for (const unsigned seed : {15'581, 693'883, 734'084, 738'455})
+    EXPECT_EQ(run_with_requeues(Scenario::draw_with_copies(Mode::kJoin, seed)), "");
+}
+
+TEST(SimulatedJoin, ASpareThatIsOneCommitAheadGetsASeatForTheOneBefore) {
+  for (const unsigned seed : {648'813, 941'871})
+    EXPECT_EQ(run_with_requeues(Scenario::draw_with_copies(Mode::kJoin, seed)), "");
+}
+
+// It would wake, and restart the job with a machine whose command is run again.
+TEST(SimulatedJoin, AStopIsNotGrantedIfAMachineNeverHearsOfIt) {
+  for (const unsigned seed : {172'386, 342'880, 520'199})
+    EXPECT_EQ(run_with_requeues(Scenario::draw_with_copies(Mode::kJoin, seed)), "");
+  for (const KeeperId asker : {0, 2, 8}) {
+    for (const Kind kind : {Kind::kFrozen, Kind::kCut}) {
+      Peers hosts({.mode = Mode::kJoin,
+                   .faults = {{kind, seconds(5), 1}, {Kind::kStop, seconds(6), asker}}});
+      EXPECT_EQ(hosts.run(), "");
+      EXPECT_FALSE(hosts.has_granted_a_stop());
+    }
+  }
+}
+
+TEST(SimulatedJoin, AStopBetweenAttemptsIsGrantedIfTheLostMachineIsKnownToBeGone) {
+  for (const KeeperId asker : {1, 2, 8}) {
+    for (Duration at = seconds(6); at < seconds(40); at += seconds(1)) {
+      Peers hosts({.mode = Mode::kJoin,
+                   .faults = {{Kind::kKilled, seconds(5), 0}, {Kind::kStop, at, asker}}});
+      EXPECT_EQ(hosts.run(), "");
+      EXPECT_TRUE(hosts.has_granted_a_stop()) << asker << " at " << in_seconds(at);
+    }
+  }
+}
+
+TEST(SimulatedJoin, NobodyGivesUpWhileOneControllerFollowsAnother) {
+  for (const unsigned seed : {404'657, 890'765})
+    EXPECT_EQ(run_with_requeues(Scenario::draw_with_copies(Mode::kJoin, seed)), "");
 }
 
 TEST(SimulatedJoin, AHolderThatIsBackFromAShutdownBeforeItsAttemptFailsGetsASeat) {
