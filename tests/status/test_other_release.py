@@ -7,6 +7,16 @@ from scene import sluice
 
 
 class OtherRelease(JobTest):
+    def test_a_release_whose_grants_look_like_that_is_believed(self):
+        command = [BUILD / "tests/older_job", "{}", "node7"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as job:
+            try:
+                job.stdout.readline()
+                for wish, code in (["stop"], 0), (["drain", "node7"], 0), (["drain", "node8"], 1):
+                    self.assertEqual(sluice(*wish, "01dca11e").returncode, code, wish)
+            finally:
+                job.kill()
+
     def test_an_answer_that_does_not_fit_the_request_is_an_error(self):
         wishes = [("stop",), ("drain", "node7")]
         # 0.2.0's front takes every request for a watch, and its agents take most for a question.

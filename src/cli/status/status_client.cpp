@@ -98,7 +98,7 @@ std::optional<Json> Inquiry::status() const {
                         ? answer_->contains(kGrantKey)
                         : (answer == Json::object()) == (detail_ == StatusDetail::kEnd);
   if (!fits && !answer.is_null()) {
-    throw LaunchError(
+    throw UnfitAnswer(
         "the job runs on another release of Sluice, and may not have understood; ask it with the "
         "sluice command that started it");
   }

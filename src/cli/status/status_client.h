@@ -14,6 +14,10 @@ namespace sluice::cli {
 // `command` is what the user has typed, such as "status".
 std::string choose_local_job(const std::string& wanted, const std::string& command);
 
+struct UnfitAnswer : launch::LaunchError {
+  using LaunchError::LaunchError;
+};
+
 // One request, put to any number of agents. The first answer counts.
 class Inquiry {
  public:

@@ -127,11 +127,27 @@ void add_choice_of_job(CLI::App& app, StatusOptions& options) {
       ->envname("SLUICE_SECRET_FILE");
 }
 
+// One earlier release grants a wish in the words with which an older one ignores it. Only the older
+// one also says that to the drain of a host that cannot exist.
+bool understands_wishes(const Fetch& fetch) try {
+  Inquiry inquiry(StatusDetail::kWish, "no such host");
+  return !fetch(inquiry);
+} catch (const UnfitAnswer&) {
+  return false;
+} catch (const LaunchError&) {
+  return true;
+}
+
 void make_wish(StatusOptions options, const std::string& command, const std::string& drained_host) {
   start_libsodium();
   if (options.join.empty()) options.job = choose_local_job(options.job, command);
-  Inquiry inquiry(StatusDetail::kWish, drained_host);
-  if (!find_job(options)(inquiry)) fail_to_find(options);
+  const Fetch fetch = find_job(options);
+  try {
+    Inquiry inquiry(StatusDetail::kWish, drained_host);
+    if (!fetch(inquiry)) fail_to_find(options);
+  } catch (const UnfitAnswer&) {
+    if (!understands_wishes(fetch)) throw;
+  }
 }
 
 }  // namespace
