@@ -34,12 +34,12 @@ Front::Front(const RunOptions& options, Console& console, RankSessions& sessions
                     },
                     [this](KeeperId keeper) { return controller_.on_heard(keeper, os::now()); },
                     std::bind_front(&Front::on_word, this),
+                    [this](KeeperId keeper) { controller_.on_line_closed(keeper); },
+                    std::bind_front(&Front::on_successor, this),
                     [this](KeeperId keeper) {
-                      controller_.on_line_closed(keeper);
                       if (dismissed_with_) removers_.erase(keeper);
                       sharers_.erase(keeper);
-                    },
-                    std::bind_front(&Front::on_successor, this)}),
+                    }}),
       whereabouts_(options.keepers()) {
   streams_.emplace(options, console, loop_,
                    messages_ ? std::move(messages_->reader) : os::FileDescriptor(),

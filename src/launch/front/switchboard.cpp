@@ -120,6 +120,7 @@ void Switchboard::on_closed(Door::Caller caller) {
   const auto keeper = keeper_of_.extract(caller);
   if (!keeper) return;
   line(keeper.mapped()).detach();
+  handlers_.on_closed(keeper.mapped());
 }
 
 void Switchboard::on_hung_up(Door::Caller caller) {

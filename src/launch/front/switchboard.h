@@ -27,6 +27,8 @@ class Switchboard {
     std::function<void(KeeperId)> on_hung_up;  // it may call again
     // It has a new line. This comes before its first call.
     std::function<void(KeeperId, std::int32_t generation)> on_successor;
+    // In any way. A keeper that exits with a word unread resets its connection.
+    std::function<void(KeeperId)> on_closed;
   };
   Switchboard(os::EventLoop& loop, FrontDoor door, KeeperId keepers, Handlers handlers);
 
