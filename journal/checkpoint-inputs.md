@@ -32,7 +32,7 @@ although all three are the same would be taken for one.
 |---|---|
 | Whatever has changed by a commit | This was the first version. But users correct an input, and only then cancel the job. Its last commit took the file for an output, and the rerun gave the old result |
 | Whatever a rank has open for writing | Most programs close their output at once, and Fortran opens its inputs for writing too. Only write-only descriptors count by themselves |
-| fanotify, which tells a process its own writes | By its manual, a user needs Linux 5.13, and it would miss the program's children. Not tried |
+| fanotify, which tells a process its own writes | A user needs Linux 5.13, and it misses the program's children. It [came later](#who-has-written), beside inotify |
 | Wrapping `open` | We do not patch the C library |
 | A file's date against the job's end | Nobody notes the end of a job that is killed, and the server has another clock |
 | **inotify, from one rank on each host** | It does not say who wrote. But a write on the login node gives no event, and a read shows an input |
@@ -40,9 +40,22 @@ although all three are the same would be taken for one.
 So a change is the job's own if it was made on one of its machines, unless the file was read there and was unchanged at the first commit. A change after the last commit leaves a mark.
 We wrote that at the exit, then also at each vote, and at last from a thread, since [a job is stopped while it writes its result](bugs/half-written-output-refuses-the-requeue.md).
 Two kinds of job are refused wrongly, and need the override. One dies within milliseconds of its first write to an old output. In the other, someone on its host reads the old output early, and the job first rewrites it
-after a commit, and closes it before we look. [One edit still passes.](bugs/input-edited-before-the-first-commit.md)
+after a commit, and closes it before we look.
 
 A restart compares too, but only says what differs. A program is often rebuilt while its job runs, and the manual promises that a restart resumes.
+
+## Who has written
+
+That rule let [an early edit pass](bugs/input-edited-before-the-first-commit.md). To inotify, a read and then a write look the same whether the user has corrected an input or the job has rewritten its own file.
+
+| Option | |
+|---|---|
+| Call every such file an input | It is safe, but refuses the requeue of each job that rewrites what it has read |
+| Call it an input if no rank's `/proc/PID/io` shows a write | Any job with a log would pass for the writer |
+| A lease on the file, whose breaker shows in `/proc/locks` | It holds up the program's `open` |
+| **An input, unless fanotify says that a rank has written it** | Chosen. Where fanotify is refused, as on older kernels and in many containers, this is the first option |
+
+It costs each rank a descriptor, if the arguments name files. The first two options and the lease were only weighed.
 
 ## `FRESH=1` at a requeue
 

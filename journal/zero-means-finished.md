@@ -32,4 +32,4 @@ Each agent reports one of three things.
 
 The first guess was that the agents get what the ranks get, as under Slurm. MPICH's `mpiexec` signals only the ranks' process groups, which the agent has left, and a stopped job still gave 0.
 So the agent leaves an idle child in that group, and looks at its pending signals in `MPI_Finalize`. A child that forwarded the signal could be too late on a busy host. The first version [failed nested jobs](bugs/witness-fails-the-outer-job.md).
-A signal to the ranks' own ids alone is not seen, and [some outside MPI are not](bugs/hosted-stop-outside-mpi-exits-0.md).
+A signal to the ranks' own ids alone is not seen, and [one outside MPI needs more](bugs/hosted-stop-outside-mpi-exits-0.md).

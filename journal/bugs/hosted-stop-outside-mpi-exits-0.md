@@ -10,6 +10,9 @@
 But MPICH's `mpiexec` often drops that code once another rank has left: it gave 0 in 9 of 12 runs. It does so without Sluice too. For two shell scripts, of which one had ended and the other was killed by the signal, it gave 0 in 7 of 12.
 Between the two calls it gave 143 in 24 of 24.
 
-**Still open before `MPI_Init`.** No code of ours runs between the loading of the library and that call, and the program installs its handler in between. A witness that is forked as the library loads could see a signal to the group. That was not tried, since it would give a child to every process that links MPI.
+**Fixed before `MPI_Init`.** We had thought that it needs a new process for each program that links MPI. But the sentinel is one: it is in the program's process group from the loading on, and blocks all signals.
+The rank looks for a pending SIGTERM there as it dismisses the sentinel, or exits without `MPI_Init`. It also tells its agent, so the report has 143.
 
-**Test.** `test_sigterm_to_mpiexec_after_finalize_is_no_success` in `tests/launch/signals/test_outside_mpi.py`. Expected to fail: `test_nor_is_one_before_init`.
+**Still open:** `mpiexec` may drop the code of a rank that is outside MPI, and only that launcher can mend this.
+
+**Test.** The three tests with `mpiexec` in `tests/launch/signals/test_outside_mpi.py`, which go by the ranks' own codes.

@@ -1,13 +1,13 @@
-# An input that is edited on one of the job's machines before its first commit passes for its output
+# An input that was edited on one of the job's machines before its first commit passed for its output
 
 **Found by.** The author of [the comparison](../checkpoint-inputs.md), while writing it.
 
-**How it shows.** A named job reads `params`. On the same host the user edits that file and ends the job, which writes its first commit. The rerun resumes it,
-with a line that names `params` as not compared. So it does after a later edit, if the job had not been seen to read the file by its first commit.
+**How it showed.** A named job read `params`. On the same host the user edited that file and ended the job, which wrote its first commit. The rerun resumed it. So it did after a later edit, if the job had first read the file after its first commit.
 
-**Cause.** Arguments name outputs as well as inputs, and Linux does not tell an ordinary user which process has written a file.
+**Cause.** Arguments name outputs as well as inputs, and inotify does not say who has written a file. Any write on the job's hosts counted as the job's.
 
-**What was tried.** Events from inotify tell an edit on another host, and an edit after the first commit of a file that was read. Both are refused now. What is left looks
-exactly like a program that reads a file and then rewrites it, which must resume. [The journal](../checkpoint-inputs.md#which-files-are-outputs) has the other means that we weighed.
+**Fix.** A file that was read before its first write stays an input, unless a rank [is known to have changed it](../checkpoint-inputs.md#who-has-written). After an edit between the reading and the restore, nobody knows what the program has read, so every rerun is refused.
 
-**Test.** `tests/launch/checkpoints/test_inputs.py`, `an_input_that_is_edited_on_the_jobs_host_before_its_first_commit_is_no_output`, which is expected to fail.
+**What is left.** An edit still passes if the job's processes on that host have not read the file by then, or have only mapped it.
+
+**Test.** In `tests/launch/checkpoints/test_inputs.py`: `an_input_that_is_edited_on_the_jobs_host_before_its_first_commit_is_no_output`, and the two after it.

@@ -8,4 +8,4 @@
 
 **Fix.** srun stays stopped until the keepers that have copies have hung up, for at most 30 s.
 
-**Test.** Only the tester's reproduction on a real Slurm, which now passes. `tests/launch/checkpoints/test_final_code.py` checks that nothing is left, but has no rebooted node.
+**Test.** `tests/launch/checkpoints/test_slurm_removal.py` holds up one keeper, and demands that srun is still stopped. Only the tester's reproduction reboots a node.

@@ -1,11 +1,12 @@
-# A suspended job ends, because another job with the same command has run from its folder
+# A suspended job ended, because another job with the same command had run from its folder
 
 **Found by.** An independent tester of [the fix that caused it](woken-job-restarts-beside-its-rerun.md). `960cbcf4` restarted such a job.
 
-**How it shows.** A `--join` with restarts is suspended for 40 s. Meanwhile another shot, which differs only in `--env` and `--job-name`, runs from the same folder. The first wakes, does not restart, and exits with 1.
+**How it showed.** A `--join` with restarts was suspended for 40 s. Meanwhile another shot, which differed only in `--env` and `--job-name`, ran from the same folder. The first woke, did not restart, and exited with 1.
 
-**Cause.** A pulse names its task by the first program's words and the array index. So the other shot outwaits and removes it, which the first takes for a rerun.
+**Cause.** A pulse names its task by the first program's words and the array index. So the other shot outwaited and removed it, which the first took for a rerun.
 
-**Still open.** No fix was tried. Putting `--env` into the task would cure it, but a true rerun with another variable would then no longer wait. The fix that caused it stays, since two runs that write at once are worse.
+**Fix.** A job that differs in both its name and its `--env` still waits, but renames the pulse where it removed it. The woken job finds that note, and restarts. A true rerun removes the note.
+A rerun may well have another name, as a new Slurm job does, or one more variable. So a job that differs in only one of them still takes the other's place: two runs that write at once are worse.
 
-**Test.** Expected to fail: `tests/reproductions/suspended-shot-is-ended-by-another-shot`, in `make test-open-bugs`.
+**Test.** `another_shot_does_not_take_a_frozen_jobs_place` in `tests/launch/restarts/test_long_terms.py`.
