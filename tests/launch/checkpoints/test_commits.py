@@ -298,7 +298,8 @@ class Stops(SaverTest):
                 (self.directory / "loading").unlink(missing_ok=True)
                 job = {"shared": "far", "UNTIL": "never", "EVERY": 0, "interval": 600}
                 if is_join:
-                    runs = self.saver_on("abc", "--grace", 600, *LOADS_FOR_EVER, spares=1, **job).runs
+                    joined = self.saver_on("abc", "--grace", 600, *LOADS_FOR_EVER, spares=1, **job)
+                    runs = joined.runs
                 else:
                     runs = [self.start("--local-nodes", 2, *line, env=self.variables(**job))]
                 self.wait_for("running", 2)
