@@ -516,6 +516,10 @@ bool Regrouping::is_over(Time now, bool is_hurried) const {
   if (ended_at_ == kNever) return false;
   const Duration patience = is_hurried ? kFresh : kDefaultSilenceLimit + 2 * kFresh;
   if (now - ended_at_ > patience) return true;
+  // The lowest keeper may have yet to hear that the stop has reached us.
+  if (own_.stop.by_user != 0 && !(own_.is_stop_certain && own_.has_stop_reached_all) &&
+      now - ended_at_ < kFresh)
+    return false;
   return !own_.account.wish.is_a_stop() && std::ranges::all_of(peers_, [&](const Peer& peer) {
     return !peer.standing || ended_at_ - peer.heard_at > patience ||
            (peer.standing->news == News::kJobsEnd &&

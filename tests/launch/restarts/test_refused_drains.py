@@ -73,6 +73,16 @@ class UnderJoin(Refusals, ssh_hosts.HostsTest):
         self.check(self.join(first_input=self.directory / "input"), network.address(0),
                    "another input")
 
+    def test_a_stop_that_a_machine_never_hears_of_is_no_success(self):
+        jobs = self.join(3)
+        self.await_ranks(jobs, 3)
+        frozen = self.freeze(2)
+        stop = self.type_on(0, "stop")
+        stop.process.wait(120)
+        processes.send_signal(frozen, signal.SIGKILL)
+        self.assertEqual((stop.code, jobs[0].code), (1, 143), stop.err)
+        self.assertIn("one of its machines is out of reach", stop.err)
+
     def test_a_stop_waits_for_a_machine_that_is_silent(self):
         jobs = self.join(3)
         self.await_ranks(jobs, 3)
