@@ -56,6 +56,16 @@ TEST_F(Shortcut, ASlowOneOffersNone) {
   EXPECT_EQ(shortcuts_to_first(), 0);
 }
 
+TEST_F(Shortcut, AJobThatAsksForRelaysGetsNone) {
+  for (const Routing routing : {Routing::kAutomatic, Routing::kRelayed}) {
+    const JobSettings job{.shape = {.ranks = kMachines, .nodes = kMachines}, .routing = routing};
+    cluster.emplace(job, CreditLimits::for_job(job));
+    (*cluster)[0].machine.on_distant_network();
+    for (int step = 0; step < 5; ++step) flood(0);
+    EXPECT_EQ(shortcuts_to_first(), routing == Routing::kRelayed ? 0 : 36);
+  }
+}
+
 TEST_F(Shortcut, ADistantOneNeedsNoProofButSparesSmallSenders) {
   start({}, 5ms);
   (*cluster)[0].machine.on_distant_network();
