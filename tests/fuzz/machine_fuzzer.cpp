@@ -211,7 +211,7 @@ class MachineScript {
   }
 
   void send_record() {
-    constexpr int kKinds = static_cast<int>(RecordKind::kDetour) + 2;  // one is unknown
+    constexpr int kKinds = static_cast<int>(RecordKind::kEarlyDrainAck) + 2;  // one is unknown
     const NodeId peer = any_peer();
     const auto or_any = [&](NodeId usual) { return byte() < 192 ? usual : byte() % 5; };
     RecordHeader header{static_cast<RecordKind>(byte() % kKinds), 0, or_any(peer), or_any(self_)};
@@ -267,6 +267,7 @@ class MachineScript {
       return send(any_peer(), choice % 8 == 0 ? RecordKind::kStop : RecordKind::kTally, body);
     } else if (choice % 2 == 0) {
       put_value(body, std::uint64_t{byte() % 4U});
+      if (choice % 8 == 2) return send(any_peer(), RecordKind::kEarlyDrainAck, body);
       std::vector<NodeId> next_hops(byte() % 3);
       for (NodeId& node : next_hops) node = any_machine();
       put_list(body, next_hops);

@@ -190,6 +190,7 @@ void declare_options(CLI::App& app, Settings& settings) {
   app.add_flag("--mixed", settings.has_mixed_sizes,
                "From a half to one and a half times that size");
   app.add_option("--prefill", settings.prefill_bytes, "Left in the pool (56M)")->transform(size);
+  app.add_flag("--distant", settings.is_distant, "Offer shortcuts without proving fast");
   app.add_flag("--halos", settings.has_halos, "A packet to each of six machines before a burst");
   app.add_flag("--at-root", settings.collector_at_root, "The first rank collects, not the last");
   add_time("--late-ms", settings.late, 1ms, "How late the collector is (200)");

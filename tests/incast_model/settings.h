@@ -42,7 +42,8 @@ struct Settings {
   std::size_t prefill_bytes = 56 * kMiB;  // wanted only after the last step
   Duration late = 200ms;
   Duration rank_skew{};
-  bool has_halos = false;  // just before each burst, so that a drain has many links to wait for
+  bool has_halos = false;   // just before each burst, so that a drain has many links to wait for
+  bool is_distant = false;  // so that the collector offers shortcuts, as real machines do
   bool collector_at_root = false;
   // As a multiple of what real machines had. Unless it is 0, delays are random too: see stalls.h.
   double stalls = 0;

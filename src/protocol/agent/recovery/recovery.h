@@ -45,8 +45,6 @@ class Recovery {
     virtual std::vector<NodeId> undrained_machines() const { return {}; }
     // This rank may now ask for what it rejected.
     virtual void on_recovered(RankId rank) = 0;
-    // Writes the records that have been appended, ahead of whatever else the machine has to do.
-    virtual void write_links(Time now) = 0;
     // A machine can freeze at any moment, so its resume is timed by readings on both sides of it.
     virtual Time read_clock() const = 0;
   };
@@ -107,6 +105,7 @@ class Recovery {
   void on_report(NodeId from, ConstBytes body, Time now);
   void on_resume_record(NodeId from, ConstBytes body, Time now);
   void hear_of_thorough_stop(std::uint64_t epoch, NodeId from, Time now);
+  void write_to_trees(Time now);
   void stop(Time now);
   void turn_thorough(Time now);
   bool is_thorough() const { return thorough_since_ != kNever; }

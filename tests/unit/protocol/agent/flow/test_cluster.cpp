@@ -85,6 +85,7 @@ std::size_t TestCluster::Host::write(ConnectionId connection, std::span<const Co
   if (size > 600 && cluster_.black_holes.contains({self_, cluster_.owners_[connection ^ 1]}))
     cluster_.lost_.insert(connection ^ 1);
   ++writes;
+  on_write(cluster_.owners_[connection ^ 1]);
   bytes_written += size;
   cluster_.post(connection ^ 1, [connection, this, bytes = std::move(bytes)](LinkSet& links) {
     links.on_bytes(connection ^ 1, bytes, cluster_.now);

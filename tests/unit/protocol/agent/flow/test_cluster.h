@@ -53,6 +53,7 @@ class TestCluster {
     Machine machine;
     bool is_frozen = false;
     std::function<void(bool is_stopped)> on_stop_or_resume = [](bool) {};
+    std::function<void(NodeId peer)> on_write = [](NodeId) {};
     PoolPressure pressure = PoolPressure::kLow;
     Walk walk;
     std::vector<RankId> closed;

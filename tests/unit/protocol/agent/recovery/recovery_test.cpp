@@ -28,7 +28,6 @@ struct Member final : Recovery::Traffic {
 
   void on_stop() override { stopped_at = host.network.now; }
   void on_resume() override { resumed_at = host.network.now; }
-  void write_links(Time) override {}
   Time read_clock() const override { return clock(); }
   void on_recovered(RankId) override {}
 
