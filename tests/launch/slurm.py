@@ -19,10 +19,10 @@ CONFIGURATION = """
 ClusterName=test
 SlurmctldHost={host}(127.0.0.1)
 SlurmUser=root
-AuthType=auth/munge
-# With munge here, two launches at once can crash slurmd 22.05; see journal/steady-tests.md.
+# Slurm 22.05 has two races with munge, which fail a launch by chance; see journal/steady-tests.md.
+# Only this test's processes have the cluster's network.
+AuthType=auth/none
 CredType=cred/none
-AuthInfo=socket={home}/munge.socket
 StateSaveLocation={home}/state
 SlurmdSpoolDir={home}/%n
 SlurmctldPidFile={home}/slurmctld.pid
@@ -59,17 +59,11 @@ class SlurmTest(LaunchTest):
         home.chmod(0o755)
         (home / "slurm.conf").write_text(
             CONFIGURATION.format(home=home, host=socket.gethostname().split(".")[0]))
-        (home / "munge.key").write_bytes(os.urandom(64))
-        (home / "munge.key").chmod(0o600)
         for name in [name for name in os.environ if name.startswith(("SLURM_", "SRUN_"))]:
             del os.environ[name]
         os.environ["SLURM_CONF"] = str(home / "slurm.conf")
 
         cls.addClassCleanup(cls.end_step_daemons)
-        cls.start_daemon("munged", "--foreground", "--force",
-                         *(f"--{name}-file={home}/munge.{name}" for name in ("key", "pid", "seed")),
-                         f"--socket={home}/munge.socket")
-        wait_until((home / "munge.socket").exists, "munged")
         cls.start_daemon("slurmctld", "-D", "-i")
         for node in NODES.values():
             cls.start_daemon("slurmd", "-D", "-N", node)
