@@ -44,7 +44,10 @@ class OnOneHost(LaunchTest):
 
     def test_a_pipe_that_is_refused_only_after_a_loss_is_still_named(self):
         """The rank's neighbour holds the attempt open until the input has come."""
-        script = "[ $PMI_RANK = 0 ] && kill -9 $$; until [ -e go ]; do sleep 0.05; done"
+        script = (
+            "if [ $PMI_RANK = 0 ]; then until [ -e here ]; do sleep 0.05; done; kill -9 $$; fi; "
+            "touch here; until [ -e go ]; do sleep 0.05; done"
+        )
         run = self.start(
             *("-n", 2, "--restarts", 1, "--grace", 600, "--nodes", 1, "--node-id", 0),
             *("--join", f"127.0.0.1:{free_port()}", "sh", "-c", script),

@@ -151,9 +151,11 @@ class Signals(Cluster):
             "salloc",
             "-N",
             2,
-            "bash",
-            "--norc",
-            "-i",
+            "sh",
+            "-c",
+            # A bash that starts before salloc has given it the terminal stops itself for good.
+            "until [ $(cut -d' ' -f8 /proc/$$/stat) = $$ ]; do sleep 0.05; done; "
+            "exec bash --norc -i",
             env=self.waiting(),
             stdin=terminal,
             stderr=terminal,
