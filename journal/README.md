@@ -44,6 +44,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [third-thousand](third-thousand.md) | a third run on 1,000 machines that got only 400: recoveries, 32,768 ranks, a restart, and three peers on 48 machines |
 | [fourth-thousand](fourth-thousand.md) | what stops each target for recoveries on 1,000 machines; time slices and quicker reports, which gained nothing |
 | [recovery-shape](recovery-shape.md) | a recovery rooted at the overflow, in a model with real stalls; the fence's wait; where an agent's time goes |
+| [early-acknowledgements](early-acknowledgements.md) | why recoveries had become slower; links that are acknowledged before the stop, and what gained nothing on 500 machines |
 | [vouchers](vouchers.md) | a drain in which a link's receiver vouches for it; what large halos add to a recovery |
 | [recovery-beside-the-old-build](recovery-beside-the-old-build.md) | recoveries in turn with `1a9e84fc`: the drain has lost 3 ms; an agent that waits for its core |
 | [direct-links](direct-links.md) | which pairs of machines get a direct link, and when they lose it |
@@ -79,6 +80,8 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | MPI | |
 |---|---|
 | [mpi-layer](mpi-layer.md) | errors as exceptions, handles, and the cost of a call |
+| [one-poller](one-poller.md) | one waiting thread polls for all |
+| [foreseen-sums](foreseen-sums.md) | sums whose length is foreseen |
 | [context-ids](context-ids.md) | agreeing on a new communicator's context among threads |
 | [datatype-maps](datatype-maps.md) | derived datatypes without a packed copy |
 | [files-of-our-own](files-of-our-own.md) | why ROMIO was replaced; writes that never touch a gap, and what that costs |

@@ -477,7 +477,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A card that damages packets ends the job, though there is another](damaging-card-ends-the-job.md) |  | open |
 | [A dead card is often blamed on machine 0](dead-card-blames-a-sound-machine.md) |  | open |
 | [A dead path to the front's host ends the job](dead-path-to-the-first-host-ends-the-job.md) |  | open |
-| [Each message wakes every thread that waits in MPI](each-message-wakes-every-thread.md) |  | open |
+| [Each message wakes every thread that waits in MPI](each-message-wakes-every-thread.md) |  | fixed |
 | [The eviction of machine 0 uses up a restart](eviction-of-machine-0-uses-up-a-restart.md) |  | open |
 | [The death of the front's first card ends the job, if its cards share a subnet](fronts-dead-card-ends-the-job.md) |  | open |
 | [A full disk under `--output-filename` counts as a lost machine](full-output-folder-counts-as-a-lost-machine.md) |  | open |
@@ -485,7 +485,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [In a hidden partition, the run after a node's reboot never starts](hidden-partition-hangs-the-next-run.md) |  | open |
 | [Under `mpiexec`, a job that is stopped outside MPI can exit with 0](hosted-stop-outside-mpi-exits-0.md) |  | open |
 | [If a shared folder on FUSE hangs, no rank can end, so the job neither exits nor restarts](hung-shared-folder-makes-every-host-unfit.md) |  | open |
-| [An input that is edited on one of the job's machines before its first commit passes for its output](input-edited-before-the-first-commit.md) |  | open |
+| [An input that is edited on one of the job's machines before its first commit passes for its output](input-edited-before-the-first-commit.md) |  | fixed |
 | [With `sbatch --gpus`, a run on fewer nodes than the job's is refused](job-wide-gpus-refuse-a-smaller-step.md) |  | open |
 | [Machine 0 that is back at a new address spoils a finished job's report](machine-0-back-at-a-new-address-spoils-the-report.md) |  | open |
 | [Under `--join`, a machine that is back at a new address is not found once machine 0 dies](machine-back-at-a-new-address-is-not-found.md) |  | open |
@@ -612,7 +612,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A byte that is not UTF-8 in `sluice drain` killed a machine of a `--join`](stray-byte-in-a-drain-kills-the-machine.md) |  | fixed |
 | [A program for Open MPI read other numbers from its file, if a datatype had unaligned displacements](unaligned-datatype-has-mpichs-extent-for-open-mpi.md) |  | fixed |
 | [A sound job under `mpiexec` failed the `sluice run` around it](witness-fails-the-outer-job.md) |  | fixed |
-| [A job that is stopped between two attempts leaves its last commit only on its machines](stop-between-attempts-is-not-shared.md) |  | open |
+| [A job that is stopped between two attempts leaves its last commit only on its machines](stop-between-attempts-is-not-shared.md) |  | fixed |
 | [If a job was stopped during a drain, its last commit never reached the shared folder](stop-during-a-drain-is-not-shared.md) |  | fixed |
 | [gfortran ignores the strides of an associate name that goes to a procedure of the program](fortran-associate-name-for-a-procedure-loses-its-stride.md) |  | open |
 | [A program that was linked by hand can run on MPICH](hand-linked-program-runs-on-mpich.md) |  | open |
@@ -620,7 +620,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A crash still hung the job if the program's handler called ours, and parked a second entry](crash-under-a-chaining-handler-still-hangs.md) |  | fixed |
 | [An empty sign held a rerun back for a whole term](empty-sign-holds-a-rerun-back.md) |  | fixed |
 | [Of several notices at once, the commit heard only of the first](waiting-drains-are-hidden-from-the-commit.md) |  | fixed |
-| [Under `--join`, drains beside a cut of most machines can take a checkpoint's only copy](drain-beside-many-cuts-takes-the-only-copy.md) |  | open |
+| [Under `--join`, drains beside a cut of most machines can take a checkpoint's only copy](drain-beside-many-cuts-takes-the-only-copy.md) |  | fixed |
 | [Under `--join`, a stopped job can be resumed by a keeper that was out of reach](stop-is-forgotten-by-a-keeper-that-was-away.md) |  | open |
 | [When Slurm's time limit moved, no checkpoint fell due before the true one](extended-time-limit-is-missed.md) |  | fixed |
 | [With thousands of files as arguments, every start and commit took seconds](files-in-arguments-slow-every-commit.md) |  | fixed |
@@ -649,11 +649,17 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [After `trap : TERM`, a job with a list of hosts never heard Slurm's SIGTERM](trap-recipe-misses-slurms-sigterm.md) |  | fixed |
 | [A frozen job woke, and restarted beside its rerun](woken-job-restarts-beside-its-rerun.md) |  | fixed |
 | [If a wrapper changed its folder, the files that its command named were not compared](wrapper-that-changes-folder-hides-the-input.md) |  | fixed |
-| [A suspended job ends, because another job with the same command has run from its folder](suspended-shot-is-ended-by-another-shot.md) |  | open |
+| [A suspended job ends, because another job with the same command has run from its folder](suspended-shot-is-ended-by-another-shot.md) |  | fixed |
 | [An input that was edited during a resumed run passed for its output](input-edited-in-a-resumed-run-passes-for-output.md) |  | fixed |
 | [Reading a named file dropped the program's locks on it](input-watch-drops-the-programs-file-locks.md) |  | fixed |
 | [While its pool was full, a rank's messages to itself shut out the held senders](messages-to-self-starve-held-senders-for-a-second.md) |  | fixed |
 | [A requeued loop with `FRESH=1` gave a finished shot's checkpoint to the next](requeue-with-fresh-1-resumes-a-finished-shot.md) |  | fixed |
 | [Ranks whose counts for a sum lay on both sides of 4 KiB waited for ever](sum-across-4-kib-waits.md) |  | fixed |
+| [Under Slurm, a finished job could take 30 s more to exit](front-waits-30-s-for-a-keeper-that-has-left.md) |  | fixed |
+| [Under `hidepid`, a batch job's `exec mpiexec` could start one rank in place of all](hidden-batch-job-is-taken-for-its-own-step.md) |  | fixed |
+| [Under `--join`, sound keepers gave up while one controller followed another](keepers-give-up-while-controllers-change.md) |  | fixed |
+| [`--routing relayed` did not turn shortcuts off](relayed-routing-still-takes-shortcuts.md) |  | fixed |
+| [A commit that had begun before a drain moved no copies off the leaving hosts](slow-ranks-commit-ignores-the-drains.md) |  | fixed |
+| [A host that was one commit ahead got no seat, though the commit before was whole only with it](spare-one-commit-ahead-is-passed-over.md) |  | fixed |
 
 The causes of K121 and K129 are inferred, and K120 and K123 have not been reproduced. From K103 on, the numbers are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.
