@@ -15,4 +15,4 @@ The rank looks for a pending SIGTERM there as it dismisses the sentinel, or exit
 
 **Still open:** `mpiexec` may drop the code of a rank that is outside MPI, and only that launcher can mend this.
 
-**Test.** The three tests with `mpiexec` in `tests/launch/signals/test_outside_mpi.py`, which go by the ranks' own codes.
+**Test.** The three tests with `mpiexec` in `tests/launch/signals/test_outside_mpi.py`, which go by the ranks' own codes. Expected to fail: `test_nor_does_mpiexec_itself_exit_with_0`.

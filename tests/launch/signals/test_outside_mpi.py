@@ -12,6 +12,7 @@ import processes
 import ssh_hosts
 from harness import LaunchTest, endless_input, wait_until
 from job_test import BUILD, HYDRA, SLUICE
+from open_bug import open_bug
 
 WRITER = BUILD / "tests/late_writer"
 
@@ -41,6 +42,22 @@ class OnOneHost(LaunchTest):
 
     def test_nor_is_one_after_which_the_program_never_calls_mpi(self):
         self.stop_under_mpiexec("instead", 2)
+
+    @open_bug("hosted-stop-outside-mpi-exits-0", "a stopped job succeeded")
+    def test_nor_does_mpiexec_itself_exit_with_0(self):
+        """It signals the id of the rank that has left too, so it gets a PID namespace."""
+        if not network.IS_REAL_ROOT:
+            self.skipTest("it needs root")
+        script = 'exec 3<&0; "$@" <&3 & until [ -e stop ]; do sleep 0.05; done; kill $!; wait $!'
+        for _ in range(6):
+            (self.directory / "stop").unlink(missing_ok=True)
+            run = self.start_command("unshare", "--pid", "--fork", "--mount-proc", "--kill-child",
+                                     "sh", "-c", script, "sh", *HYDRA, "-n", 2, WRITER, "after",
+                                     stdin=endless_input())
+            wait_until(lambda run=run: run.lines("working") or run.process.poll(), "the work")
+            time.sleep(0.3)  # for rank 1 to leave
+            (self.directory / "stop").touch()
+            self.assertNotEqual(run.code, 0, "a stopped job succeeded")
 
     def test_any_signal_after_finalize_leaves_the_checkpoint(self):
         env = {"SLUICE_CHECKPOINT_LOCAL": str(self.directory), "SLUICE_CHECKPOINT_NAME": "one"}
