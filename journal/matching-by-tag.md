@@ -26,6 +26,42 @@ every search with a plain walk.
 all others with its tag. That would have made a flood of one tag quadratic. The newest item is now
 known not to be indexed.
 
-**Left.** `MPI_ANY_SOURCE` searches of the pool still walk. They have a bookmark, which serves a
-collector that repeats one pattern with no memory at all, but not one that changes its tag every time.
-So do `MPI_ANY_TAG` searches, past other communicators' messages.
+## Cancels and wildcards
+
+**Problem.** A tester found two more walks: [cancels](bugs/cancels-walk-the-backlog.md) and [receives with changing wildcards](bugs/changing-wildcards-walk-the-pool.md). Reading found seven in all.
+
+| What walked | Now |
+|---|---|
+| the sender's search for a copy, in flight and in the backlog | serials ascend, so one outside a list's range or at its end needs no search; the others use an index by name |
+| its search through all ids, for a copy that got one late | a table from serial to id, for just those copies |
+| the receiver's search of the pool for a cancelled message, and of the posted queue for a receive aimed at it | the index by name |
+| the removal of an indexed item, past all others with its tag | each indexed item has a number, which is part of its key |
+| the search for a cancelled receive among the postponed ones | a flag |
+| `MPI_ANY_TAG`, past other communicators' messages | an index by context |
+| `MPI_ANY_SOURCE` with more than eight patterns | the indexes, once the bookmarks have taken eight steps for each message |
+
+**Options.** None but the last was built.
+
+| Way | Why not, or why |
+|---|---|
+| search from the nearer end, as the tester proposed | a random order stays quadratic |
+| a bookmark for each context | it passes the whole queue once for each communicator |
+| indexes in place of the bookmarks | a collector that takes one tag past many others would pay a heap node for each |
+| **one lazy index for each kind of search** | a program pays only for the kinds that it uses on long queues. The number lies in the padding of the list's hook, so a slot's head does not grow |
+
+The price is memory: each kind can add a quarter of the pool, and a program that uses all five on a full pool adds five quarters.
+
+**Measured.** Two ranks, a random order, the default pool, milliseconds of processor time for 8,000 / 80,000 messages. Each is one run at a load of about 60, so only the orders of magnitude count.
+
+| | 960cbcf4 | After |
+|---|---|---|
+| cancels of `MPI_Isend` | 108 / over 8 s | 25 / 229 |
+| of `MPI_Issend` | 135 / over 8 s | 26 / 339 |
+| of posted receives, after a long search | 105 / over 8 s | 8 / 165 |
+| receives from any source, each with its own tag | 1,531 / over 8 s | 9 / 211 |
+| with any tag, past as many of another communicator | 226 / over 8 s | 2 / 28 |
+
+Ten times the messages take at most 12 times the looks at items, which `long_queues_test.cpp` demands. It does not count the comparisons inside an index, which grow with the logarithm.
+Those and the misses of the cache make the time of a random order grow about 20 times.
+
+**Checks.** 6,000 seeds of the simulator gave the same count of events with the limit at 0 and no steps for the bookmarks as with the usual values.

@@ -355,3 +355,29 @@ The narrowest margins that remain are timers, whose time hardly moves with the l
 | `a_short_pause_of_such_a_rank_fits_into_the_30_s` | 28.1 s | 30 s |
 | two losses before the links are up, in `launch.interfaces` | 26.8 to 27.3 s | 30 s |
 | `a_rerun_does_not_wait_behind_the_srun_of_a_killed_front` | 39.9 to 40.3 s, and 42.6 s with naps | 45 s |
+
+## A banner, and what else a slowed host showed
+
+A run of CI failed because MPICH's `mpiexec` printed its "BAD TERMINATION" banner into an output that had to be empty. With naps, that took a few dozen runs to see again. Its source and a trace gave the two conditions:
+
+- Its proxy sees the rank's PMI socket close while the rank's output is still open. It then overwrites the rank's status with a bare 1, which reads as a death by a signal.
+- `mpiexec` reads our abort after the proxy has sent that status, but before the proxy has exited.
+
+We guessed four times at how to force it, and got the banner in at most one run of six: stopping `mpiexec` is not enough, nor is a filter behind the rank, nor are both. The test now also holds the proxy's output open, and gets it in 8 runs of 8.
+The harness leaves exactly that banner out of every run's output, so no test of `launch/` can trip on it. All that the program or Sluice prints still counts.
+
+We then ran the tests of `launch/` and `status/` at random, the short and the new ones most often, at a load of 20 to 60: about 5,900 runs of the release build, over half with naps, and 1,000 under ASan.
+
+| Test | Failed | Cause | Mend |
+|---|---|---|---|
+| `one_commit_serves_all_notices` | 2 of 60, also without naps | [a race in the commit](bugs/slow-ranks-commit-ignores-the-drains.md) | in the library; a new test forces it |
+| `a_batch_job_is_not_taken_for_the_step_that_submitted_it` | once, with naps | [a wrong guess under `hidepid`](bugs/hidden-batch-job-is-taken-for-its-own-step.md) | in the launcher; a new test forces it |
+| `a_pipe_that_is_refused_only_after_a_loss_is_still_named` | 15 of 550 with naps | Rank 0 died before its neighbour had started, so nobody held the attempt open. We first blamed the launcher's late look at the pipe, and a fix for that changed nothing | rank 0 waits for its neighbour: 0 of 200 |
+| `and_spares_a_rank_that_reads_the_terminal` | once, with naps | `salloc` starts its shell before it gives it the terminal, and a quick `bash` stops itself for good. A pause after `salloc`'s `fork` hung its twin too | the shell waits for the terminal, and both pass with that pause |
+| `launch.slurm_pmix`, "Munge decode failed" | once, in an earlier run | For an ordinary user's step, `slurmstepd` 22.05 changes its user while its PMIx thread is sending. Munge then refuses a message that was sealed for the other user. With pauses there, 8 of 60 launches failed, 6 of them by hanging | the tests' cluster has `auth/none`, in a network of its own: 0 of 60 |
+
+**Not explained.** `fault.hosted.UnderHydra.collector_killed` failed once in an earlier run: `mpiexec` found a proxy's connection closed and gave up, and one rank was killed before it had seen its error. 360 runs of it and its twin passed, most with naps, and 240 or so with
+extra naps inside `mpiexec` and its proxies, whose own errors we logged. There were none.
+
+**A lead for the stray SIGKILL.** MPICH's proxy signals the groups of ranks that it has collected already. And in an abort that crosses a full second, `mpiexec` 4.0 can read an id from beyond the end of its list, and kill that group. Either could hit another test.
+We logged their lookups in the runs with naps, and saw neither. A PID namespace for each test would rule both out; we have not tried that.

@@ -1,19 +1,11 @@
-# After an overflow, cancelling many sends takes quadratic time
+# After an overflow, cancelling many sends took quadratic time
 
-**Found by.** An independent tester, whose account this is. Its cause comes from reading, and no fix has been tried.
+**Found by.** An independent tester.
 
-**How it shows.** After an overflow, each cancel of a send that is done walks the whole backlog, so the time grows as the square of the sends.
+**How it showed.** With a pool of 4 MiB, 20,000, 40,000 and 80,000 cancels of short sends took 0.25, 3.6 and 34 s of processor time, against 0.2 s without the overflow. In another order than that of the sends, they were quadratic without an overflow too.
 
-What a user does: starts many short MPI_Isend calls that the receiver no longer wants, and cancels them in their order.
-Two ranks and no fault.
-What happens: with a pool of 4 MiB, 20,000, 40,000 and 80,000 cancels take 0.25, 3.6 and 34 s of processor time. Without the
-overflow they take 0.1 to 0.2 s (every run). With the default settings 200,000 take 0.8 s, and 280,000 take 26 s.
+**Cause.** Each cancel walked the sender's backlog from its front, and the receiver's pool. So did the removal of a posted receive from an index.
 
-**Promise.** P2 in spirit: the overflow is a delay of 180 times the work. No known issue has it. The severity is low.
+**Fix.** [Indexes by name](../matching-by-tag.md#cancels-and-wildcards), which start after a long walk. 50,000 cancels now take 67 ms after an overflow.
 
-**Cause.** KeptMessages::take_back_copy in src/protocol/rank/channel/sending/kept_messages.cpp calls SendQueue::find
-(channel/outbound.cpp), which looks for the serial from the front of both lists, also for a message that is in neither.
-
-**A fix to try.** Serials ascend along both lists, so stop at the first that is larger, and search from the nearer end.
-
-**Test.** Expected to fail: `tests/reproductions/cancels-walk-the-backlog`, in `make test-open-bugs`.
+**Test.** `tests/unit/protocol/rank/channel/long_queues_test.cpp` counts the steps in four orders. `MessagesAreCancelledByTheirNames` fails without the index, and `ItemsWithOneTagLeaveAnIndex` with the old one.

@@ -104,14 +104,6 @@ class OpenBugs(unittest.TestCase):
     def test_polling_thousands_of_tags_crawls(self):
         self.reproduce()
 
-    @open_bug("cancels-walk-the-backlog", SHOWS)
-    def test_cancels_walk_the_backlog(self):
-        self.reproduce()
-
-    @open_bug("changing-wildcards-walk-the-pool", SHOWS)
-    def test_changing_wildcards_walk_the_pool(self):
-        self.reproduce()
-
     @open_bug("damaged-turn-mark-ends-the-job", SHOWS)
     def test_damaged_turn_mark_ends_the_job(self):
         self.reproduce()
