@@ -18,7 +18,11 @@ constexpr std::size_t kLargestEager = 400;
 constexpr SearchLimits kTinySearch{.cached_patterns = 2,
                                    .cached_patterns_per_rank = 0,
                                    .patterns_per_back_tier = 1,
-                                   .tag_hints = 2};
+                                   .tag_hints = 2,
+                                   .listed_tags = 2,
+                                   .listed_tags_per_sender = 1,
+                                   .offer_bytes = 2048,
+                                   .searches_until_guessing = 0};
 
 struct Packet {
   PacketHeader header;

@@ -4,7 +4,8 @@
  * packet is sent in a step of its own, as if the path were full or the job stopped in between. Any
  * unsolicited message may be rejected, as a trimmed one is, and any hint may find no room.
  *
- * Left out: probes, cancelling, the rendezvous after a take, and messages of more than one slot.
+ * Left out: probes, cancelling, the rendezvous after a take, messages of more than one slot, and
+ * what previews.pml has.
  * Parameters: SENDERS (1 or 2), SENDS (by each), RECEIVES and POOL. WITHOUT_HINTS saves states. */
 
 #define s    _pid  /* the sender, and its channel */

@@ -71,11 +71,20 @@ CreditLimits choose_credit(const Scenario& scenario, Random& random) {
 }
 
 SearchLimits choose_search_limits(Random& random) {
-  if (random.percent(50)) return {};
-  return {.cached_patterns = random.spread(1, 16),
-          .cached_patterns_per_rank = 0,
-          .patterns_per_back_tier = random.spread(4, 8),
-          .tag_hints = random.spread(1, 16)};
+  Random for_cache(Random(random).next() + 3);
+  SearchLimits limits;
+  if (for_cache.percent(60)) {
+    limits.listed_tags = for_cache.spread(1, 32) - 1;
+    limits.listed_tags_per_sender = for_cache.spread(1, 8) - 1;
+  }
+  if (for_cache.percent(60)) limits.offer_bytes = for_cache.spread(1, 32 * kKiB);
+  if (for_cache.percent(60)) limits.searches_until_guessing = 0;
+  if (random.percent(50)) return limits;
+  limits.cached_patterns = random.spread(1, 16);
+  limits.cached_patterns_per_rank = 0;
+  limits.patterns_per_back_tier = random.spread(4, 8);
+  limits.tag_hints = random.spread(1, 16);
+  return limits;
 }
 
 void choose_connections(Scenario& scenario, Random& random) {

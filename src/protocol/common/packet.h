@@ -17,7 +17,7 @@ enum class PacketKind : std::uint8_t {
   kBacklogSize,  // the same figures, when a take or a cancel has changed the oldest
   kOffer,        // answers a query with the earliest held message that fits
   kNoMatch,      // answers a query: nothing fits, nor has the `id` tags below or `amount` above
-  kNewSend,      // sends were added since a kNoMatch: just one (context, tag) if kOneSend
+  kNewSend,      // sends were added since a kNoMatch or kListing: just one if kOneSend
   kChunk,  // the next piece of the oldest unfinished rendezvous; with kRendezvous, it ends here
   kAckRequest,  // copies are running short: acknowledge now
   kCancel,      // the program has cancelled message `id`, or if that is 0, serial `amount`
@@ -25,7 +25,7 @@ enum class PacketKind : std::uint8_t {
   kAck,
   kReject,       // transmission `ack` and all behind it were refused; the channel is held
   kGrant,        // `amount` slots await the oldest messages (at most `id`, unless 0) or envelope
-  kQuery,        // which is the earliest held message that fits (context, tag)?
+  kQuery,        // which is the earliest held message that fits (context, tag)? See Query
   kTake,         // message `id` is matched and leaves the backlog
   kClearToSend,  // send message `id` up to byte `amount`, from the offset in the payload, if any
   kRecall,       // a path for large messages has opened: break off the chunks that were pulled
@@ -50,13 +50,16 @@ enum class PacketKind : std::uint8_t {
   kFlushAck,      // from the receiver: that was all, as of request `id`
   kLastFlush,     // from the sender: it is finalizing, and no new message will follow
   kLastFlushAck,  // from the receiver: so is it, and its receives need nothing more from the sender
+  // From the sender, ahead of the answer to a query that has asked for them.
+  kListing,  // the tags that its backlog has; see rank/channel/listing.h
+  kPreview,  // an offer for one of the query's wishes
 };
-inline constexpr PacketKind kLastPacketKind = PacketKind::kLastFlushAck;
+inline constexpr PacketKind kLastPacketKind = PacketKind::kPreview;
 
 enum PacketFlag : std::uint8_t {
   kCollectiveLane = 1 << 0,
   kRendezvous = 1 << 1,  // the payload is the data's address or key, and a short one's data
-  kGranted = 1 << 2,     // has reserved slots, and cannot be rejected
+  kGranted = 1 << 2,     // has reserved slots, and cannot be rejected; take: it may cross a grant
   kTrimmed = 1 << 3,     // the payload was dropped on the way to a closed receiver
   kWantsAck = 1 << 4,    // the sender's program is waiting; if granted or offered, no ack is needed
   kWithData = 1 << 5,    // query: include an eager message's data; offer, take: it was included;
@@ -67,8 +70,16 @@ enum PacketFlag : std::uint8_t {
   kRunAhead = kOneSend,     // clear-to-send, fetch: with kWithData, it gives the Invitation
   kFromCopy = kOneSend,     // lead, fetched: its send is done, so nobody awaits the release
   kWantsChunk = kWantsAck,  // clear-to-send: answer with a chunk, even if no data is missing
+  kMayOverlap = kOneSend,   // query: see Query::may_overlap
   kRepeated = kWithData,    // postcard: it has been sent as a datagram before
   kLate = 1 << 7,  // it was fenced, and has arrived after the recovery that should have drained it
+};
+
+// In the `sequence` of an offer or a preview.
+enum OfferFlag : std::uint32_t {
+  kOfCopy = 1 << 0,     // the data is no longer in the program's buffer
+  kForAnyTag = 1 << 1,  // preview: the wish was for any tag
+  kFollows = 1 << 2,    // preview: the one before it was for the same wish
 };
 
 // Where a receiver found the message that a kCancel names.

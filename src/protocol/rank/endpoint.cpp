@@ -225,11 +225,10 @@ void Endpoint::Parts::on_packet(const PacketHeader& header, ConstBytes payload) 
       sender.on_grant(channel, grant_in(header));
       break;
     case PacketKind::kQuery:
-      sender.on_query(channel,
-                      {{.context = header.context, .tag = header.tag}, header.has(kWithData)});
+      sender.on_query(channel, query_in(header, payload));
       break;
     case PacketKind::kTake:
-      sender.on_take(channel, header.id, header.has(kWithData));
+      sender.on_take(channel, header.id, header.has(kWithData), header.has(kGranted));
       break;
     case PacketKind::kFetch:
       sender.on_invitation(channel, invitation_in(header.flags));

@@ -33,13 +33,13 @@ std::uint64_t fabric_limit(const Scenario& scenario) {
 
 std::string describe_packet(const Packet& packet) {
   constexpr std::array kKinds = {
-      "message",       "grant-end",     "backlog-size", "offer",     "no-match",
-      "new-send",      "chunk",         "ack-request",  "cancel",    "ack",
-      "reject",        "grant",         "query",        "take",      "clear-to-send",
-      "recall",        "cancel-ack",    "fetch",        "fetched",   "lead",
-      "expose",        "exposed",       "conceal",      "postcard",  "postcard-request",
-      "fabric-ask",    "fabric-answer", "flush",        "flush-ack", "last-flush",
-      "last-flush-ack"};
+      "message",        "grant-end",     "backlog-size", "offer",     "no-match",
+      "new-send",       "chunk",         "ack-request",  "cancel",    "ack",
+      "reject",         "grant",         "query",        "take",      "clear-to-send",
+      "recall",         "cancel-ack",    "fetch",        "fetched",   "lead",
+      "expose",         "exposed",       "conceal",      "postcard",  "postcard-request",
+      "fabric-ask",     "fabric-answer", "flush",        "flush-ack", "last-flush",
+      "last-flush-ack", "listing",       "preview"};
   const PacketHeader& header = packet.header;
   const auto kind = static_cast<std::size_t>(header.kind);
   return fmt::format(

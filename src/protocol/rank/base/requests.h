@@ -94,6 +94,7 @@ struct PostedEntry {
   Pattern pattern;
   std::uint64_t number = 0;           // posting order
   ReceiveRequest* receive = nullptr;  // null for a probe
+  bool has_wish = false;              // of one from any source; see ReadAhead
 
   TagKey tag_key() const { return {pattern.context, pattern.tag}; }
   std::uint64_t name() const;  // the id of the message that its receive is aimed at, or 0
@@ -108,7 +109,8 @@ struct ClaimedMessage {
 
   // The endpoint's own.
   UnexpectedMessage* unexpected = nullptr;
-  std::uint32_t id = 0;  // not 0: the data is still with its sender
+  std::uint32_t id = 0;         // not 0: the data is still with its sender
+  std::uint64_t set_aside = 0;  // not 0: the data came with an offer, and has this number
 };
 
 enum class SendMode : std::uint8_t {

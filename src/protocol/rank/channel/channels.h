@@ -39,6 +39,7 @@ struct Channel {
   ListHook<Channel> unacknowledged{};  // Sender
   ListHook<Channel> held{};            // Episode
   ListHook<Channel> to_examine{};      // Search
+  ListHook<Channel> awaiting_turn{};   // Search
 };
 
 // Owns the channels. Most pairs of ranks never talk, so a channel is made on first use. A rank

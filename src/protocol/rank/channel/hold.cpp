@@ -40,9 +40,9 @@ void ReceiverHold::issue_grant(const Grant& grant, std::uint32_t round) {
   enter(State::kGrantDue);
 }
 
-void ReceiverHold::issue_query(const Query& query) {
+void ReceiverHold::issue_query(Query query) {
   SLUICE_CHECK(is_idle());
-  query_ = query;
+  query_ = std::move(query);
   enter(State::kQueryDue);
 }
 
@@ -65,12 +65,16 @@ bool ReceiverHold::send_request(SendPacket send) {
     if (!send(header)) return false;
     enter(State::kGrantSent);
   } else if (state_ == State::kQueryDue) {
-    const PacketHeader header{.kind = PacketKind::kQuery,
-                              .flags = query_.with_data ? kWithData : PacketFlag{},
-                              .urgency = Urgency::kUrgent,
-                              .context = query_.pattern.context,
-                              .tag = query_.pattern.tag};
+    PacketHeader header{.kind = PacketKind::kQuery,
+                        .flags = query_.with_data ? kWithData : PacketFlag{},
+                        .urgency = Urgency::kUrgent,
+                        .context = query_.pattern.context,
+                        .tag = query_.pattern.tag,
+                        .id = query_.listed_tags,
+                        .amount = query_.preview_bytes};
+    if (query_.may_overlap) header.flags |= kMayOverlap;
     if (!send(header)) return false;
+    query_.wishes = std::vector<TagCount>();
     enter(State::kQuerySent);
   }
   return true;
@@ -95,6 +99,10 @@ ReceiverHold::EndedGrant ReceiverHold::on_grant_end(const BacklogSize& backlog) 
   const EndedGrant ended{std::exchange(grant_, {}).slots, grant_round_};
   enter(backlog.oldest_slots > 0 ? State::kIdle : State::kOpen);
   return ended;
+}
+
+void ReceiverHold::on_early_answer() const {
+  require_of_peer(state_ == State::kQuerySent || has_grant(), "answer to no query");
 }
 
 std::optional<Query> ReceiverHold::on_answer() {
@@ -128,9 +136,10 @@ void SenderHold::on_reject() {
   enter(State::kIdle);
 }
 
-void SenderHold::on_query(const Query& query) {
+void SenderHold::on_query(Query query) {
   require_of_peer(state_ == State::kIdle, "query out of turn");
-  query_ = query;
+  query_ = std::move(query);
+  std::ranges::reverse(query_.wishes);
   enter(State::kServingQuery);
 }
 
@@ -140,8 +149,21 @@ void SenderHold::on_grant(const Grant& grant) {
   enter(State::kServingGrant);
 }
 
+void SenderHold::on_listed(std::size_t tags) {
+  SLUICE_CHECK(is_serving_query());
+  query_.listed_tags = 0;
+  notices_left_ = std::max<std::uint64_t>(notices_left_, tags + 1);
+}
+
+void SenderHold::end_wish(std::uint64_t bytes) {
+  SLUICE_CHECK(is_serving_query());
+  query_.wishes.pop_back();
+  query_.preview_bytes -= std::min<std::uint64_t>(bytes, query_.preview_bytes);
+}
+
 void SenderHold::end_query(bool found_a_match) {
   SLUICE_CHECK(is_serving_query());
+  query_ = {};
   if (!found_a_match) ++notices_left_;
   enter(State::kIdle);
 }

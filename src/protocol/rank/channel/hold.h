@@ -16,7 +16,7 @@
 
 #include "base/function_ref.h"
 #include "protocol/common/packet.h"
-#include "protocol/rank/base/tagged_list.h"
+#include "protocol/rank/channel/listing.h"
 
 namespace sluice {
 
@@ -41,6 +41,15 @@ struct Grant {
 struct Query {
   Pattern pattern;
   bool with_data = false;
+  // Ahead of its answer, the sender lists up to so many of its tags around the pattern's.
+  std::uint16_t listed_tags = 0;
+  // And it previews its earliest messages for each wish, with about so much data in all. It may
+  // leave out any wish, or end one early.
+  std::uint32_t preview_bytes = 0;
+  std::vector<TagCount> wishes{};
+  // The receiver may have the data of a wished message, from an offer for another pattern.
+  bool may_overlap = false;
+  bool is_ahead = false;  // the receiver's own: it serves wishes, if only by its pattern
 };
 
 // The slots that a backlog would take in the receiver's pool.
@@ -74,6 +83,9 @@ class ReceiverHold {
   bool has_grant() const { return state_ == State::kGrantDue || state_ == State::kGrantSent; }
   // What is left of the grant.
   const Grant& grant() const;
+  // Whether the sender may be serving a query. It is the last one that was issued.
+  bool has_query() const { return state_ == State::kQueryDue || state_ == State::kQuerySent; }
+  const Query& query() const { return query_; }
   // What the sender was last heard to have waiting.
   const BacklogSize& backlog() const { return backlog_; }
   // Whether all of that has come since. Only the sender's next report can confirm it.
@@ -83,9 +95,10 @@ class ReceiverHold {
   void reject(std::uint64_t slots, TagKey tag);
   // The round is a number of the caller's, which comes back when the grant ends.
   void issue_grant(const Grant& grant, std::uint32_t round);
-  void issue_query(const Query& query);
+  void issue_query(Query query);
 
-  // These send their packet if it is due. The rejection must leave before any request does.
+  // These send their packet if it is due. The rejection must leave before any request does. The
+  // caller adds a query's wishes, as the payload.
   bool send_rejection(SendPacket send);
   bool send_request(SendPacket send);
 
@@ -93,6 +106,8 @@ class ReceiverHold {
   void on_granted_message(std::uint64_t slots);
   void on_taken_message(std::uint64_t slots) { slots_since_report_ += slots; }
   EndedGrant on_grant_end(const BacklogSize& backlog);
+  // A listing or a preview.
+  void on_early_answer() const;
   // Returns the query that was answered, or nothing if a grant has overridden it meanwhile.
   std::optional<Query> on_answer();
 
@@ -129,9 +144,12 @@ class SenderHold {
   const Grant& grant() const;
 
   void on_reject();
-  void on_query(const Query& query);
+  void on_query(Query query);
   void on_grant(const Grant& grant);
 
+  void on_listed(std::size_t tags);
+  // The query's last wish has been served, with previews of so much data.
+  void end_wish(std::uint64_t bytes);
   void end_query(bool found_a_match);
   bool grant_admits(std::uint64_t slots, Tag tag) const;
   void spend_slots(std::uint64_t slots);
@@ -139,7 +157,7 @@ class SenderHold {
   void spend_envelope();
   void end_grant(bool backlog_is_empty);
 
-  // A receiver that was told "no match" must hear of the next send, or it would never ask again.
+  // A receiver that has "no match" or a listing must hear of the next send, or it would never ask.
   void note_new_send(TagKey key) {
     if (notices_left_ > 0) prepare_notice(key);
   }
@@ -161,8 +179,8 @@ class SenderHold {
   bool backlog_size_is_due_ = false;
   Grant grant_;
   Query query_;
-  // To bound the traffic, each "no match" allows one new-send notice. The last notice that is
-  // allowed names no tag, and tells the receiver to query for everything again.
+  // To bound the traffic, each "no match" and each listed tag allows one new-send notice. The last
+  // notice that is allowed names no tag, and tells the receiver to query for everything again.
   std::uint64_t notices_left_ = 0;
   std::optional<NewSendNotice> notice_due_;
 };
@@ -178,6 +196,15 @@ inline PacketHeader backlog_report(PacketKind kind, Urgency urgency, const Backl
 }
 inline BacklogSize backlog_in(const PacketHeader& report) {
   return {report.amount, report.id, {report.context, report.tag}};
+}
+
+inline Query query_in(const PacketHeader& header, ConstBytes payload) {
+  return {{.context = header.context, .tag = header.tag},
+          header.has(kWithData),
+          static_cast<std::uint16_t>(header.id),
+          static_cast<std::uint32_t>(header.amount),
+          tag_counts_in(payload),
+          header.has(kMayOverlap)};
 }
 
 inline Grant grant_in(const PacketHeader& header) {

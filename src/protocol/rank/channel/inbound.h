@@ -7,8 +7,10 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "protocol/rank/base/requests.h"
@@ -149,6 +151,8 @@ struct Offer {
   Envelope envelope;
   std::uint32_t id = 0;
   bool data_can_be_queried = false;  // its data might come with the answer to another query
+  bool is_long = false;              // so that no packet with its envelope has any of its data
+  bool is_of_copy = false;           // so its sender will not read the program's buffer again
   std::uint64_t address = 0;
 };
 
@@ -174,31 +178,64 @@ struct QueryCursor {
 
 // What the receiver has found out about this peer's backlog while the channel is held.
 class SearchState {
+  friend class OfferCache;
+  friend class ReadAhead;
   friend class Search;
 
+  bool query_is_for_probe_ = false;
+  bool has_asked_for_a_tag_ = false;
+  bool has_asked_for_any_tag_ = false;
+  bool run_is_broken_ = false;  // the previews that are arriving lack one that came before them
+  std::optional<Offer> offer_;  // the latest, which is kept whatever the cache drops
+  QueryCursor cursor_;
+  // The messages that were taken while the request was under way. Its reply may bring them again.
+  std::set<std::uint32_t> taken_;
+  std::map<TagKey, std::uint32_t> wishes_, wishes_in_query_;  // how many messages, for each tag
+};
+
+// The next request waits behind these, so they are no more than the offers that were at hand.
+class DueTakes {
+ public:
   struct Take {
     std::uint32_t id = 0;
-    bool had_data = false;
+    std::uint8_t flags = 0;
   };
 
-  bool query_is_for_probe_ = false;
-  bool query_is_void_ = false;  // a take has crossed it, so its reply may offer the taken message
-  std::optional<Offer> offer_;
-  std::optional<Take> take_due_;
-  QueryCursor cursor_;
+  bool is_idle() const { return due_.empty(); }
+  void add(const Take& take) { due_.push_back(take); }
+  bool send_due(SendPacket send) {
+    if (due_.empty()) return true;
+    const auto unsent = std::ranges::find_if_not(due_, [&](const Take& take) {
+      return send({.kind = PacketKind::kTake,
+                   .flags = take.flags,
+                   .urgency = Urgency::kUrgent,
+                   .id = take.id});
+    });
+    due_.erase(due_.begin(), unsent);
+    if (due_.empty()) due_.shrink_to_fit();
+    return due_.empty();
+  }
+
+ private:
+  std::vector<Take> due_;
 };
 
 struct Inbound {
   explicit Inbound(const AcceptedCounts& counts) : acks(counts) {}
 
   bool is_idle() const {
-    return queues.is_idle() && !hold.is_held() && acks.is_idle() && delivery.is_idle() &&
-           flush.is_idle();
+    return queues.is_idle() && !hold.is_held() && acks.is_idle() && takes.is_idle() &&
+           delivery.is_idle() && flush.is_idle();
+  }
+  SearchState& search_state() {
+    if (!search) search = std::make_unique<SearchState>();
+    return *search;
   }
 
   Acknowledgements acks;
   MatchQueues queues;
   ReceiverHold hold;
+  DueTakes takes;
   DeliveryState delivery;
   std::unique_ptr<SearchState> search;  // null until a receive or a probe needs the backlog
   ReceiverFlush flush;

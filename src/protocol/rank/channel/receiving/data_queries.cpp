@@ -17,7 +17,7 @@ bool DataQueries::has_room_for(const PostedEntry& receive) const {
   std::size_t allowed = 0;
   const PostedEntry* entry = &receive;
   for (std::size_t looked = 0; entry && looked < kMostAtOnce && allowed <= alike; ++looked) {
-    if (entry->receive && entry->pattern == receive.pattern) allowed += per_receive_;
+    if (entry->pattern == receive.pattern) allowed += per_receive_;
     entry = PostedQueue::next(*entry);
   }
   return alike < allowed;

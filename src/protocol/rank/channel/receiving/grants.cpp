@@ -26,17 +26,17 @@ bool Grants::admits(ContextId context, std::uint64_t slots, bool in_episode) con
   // held origin.
   if (context == kWindowContext && in_episode && line_.has_collective_lane()) return false;
   if (lane_of(context) == Lane::kCollective) return slots <= unreserved(0);
-  if (in_episode && !line_.empty()) return false;  // freed slots go to held channels first
+  if (in_episode && has_waiting()) return false;  // freed slots go to held channels first
   return slots <= unreserved(headroom_);
 }
 
 bool Grants::is_scarce() const {
-  return !line_.empty() || unreserved(headroom_) < pool_.capacity() / 8;
+  return has_waiting() || unreserved(headroom_) < pool_.capacity() / 8;
 }
 
 PoolPressure Grants::pressure(bool program_is_away) const {
   constexpr std::uint64_t kMoreThanCanBeOnItsWay = 16 * kMiB / SlotArena::kSlotBytes;
-  if (!line_.empty()) return PoolPressure::kHigh;  // too late, and resends need the credit
+  if (has_waiting()) return PoolPressure::kHigh;  // too late, and resends need the credit
   const std::uint64_t room = unreserved(headroom_);
   if (room >= kMoreThanCanBeOnItsWay) return PoolPressure::kLow;
   return program_is_away && room < headroom_ ? PoolPressure::kCritical : PoolPressure::kHigh;
@@ -49,6 +49,7 @@ void Grants::on_held(Channel& channel) {
 }
 
 void Grants::enqueue(Channel& channel) {
+  if (channel.lane == Lane::kProgram) passed_over_.erase(channel.peer);
   if (channel.in.hold.backlog().oldest_slots == 0) {
     // Takes have emptied the backlog, and the end of an empty grant will reopen the channel.
     SLUICE_MARK("grant: empty, to reopen");
@@ -63,17 +64,22 @@ void Grants::on_probe_succeeded(const Pattern& pattern) {
   if (pattern.source == kAnySource) on_receive_started(pattern);
 }
 
-void Grants::issue(Time now) {
-  if (!was_active_ && now >= deadline()) {
+void Grants::issue(Time now, IsReadAhead is_read_ahead) {
+  if (now >= passed_over_until_) {
+    for (const RankId rank : passed_over_) line_.add(channels_.get(rank, Lane::kProgram));
+    not_to_pass_over_.merge(passed_over_);
+    passed_over_.clear();
+  }
+  if (!was_active_ && now >= overdue_at()) {
     SLUICE_MARK("grant: overdue");
     overdue_ += std::exchange(outstanding_, 0);
     ++round_;
   }
-  serve_waiting();
+  serve_waiting(now, is_read_ahead);
   if (std::exchange(was_active_, false)) last_active_ = now;
 }
 
-void Grants::serve_waiting() {
+void Grants::serve_waiting(Time now, IsReadAhead is_read_ahead) {
   while (!line_.empty() && unreserved(headroom_ / 4) > 0) {
     const std::optional<GrantLine::Choice> choice = line_.choose(outstanding_ > 0);
     if (!choice) return;
@@ -81,6 +87,13 @@ void Grants::serve_waiting() {
     const bool may_use_headroom = choice->reason != GrantLine::Reason::kTurn || overdue_ > 0;
     const std::uint64_t room = unreserved(may_use_headroom ? headroom_ / 4 : headroom_);
     Channel& channel = *choice->channel;
+    if (is_read_ahead(channel) && !not_to_pass_over_.contains(channel.peer)) {
+      SLUICE_MARK("grant: passed over a channel that is read ahead");
+      if (now >= passed_over_until_) passed_over_until_ = now + kReplyTimeout;
+      line_.remove(channel);
+      passed_over_.insert(channel.peer);
+      continue;
+    }
     Grant share = share_for(*choice);
     const std::uint64_t least = share.rendezvous ? 1 : channel.in.hold.backlog().oldest_slots;
     // While other grants are bringing data in, wait until a whole share is free.
@@ -112,6 +125,7 @@ Grant Grants::share_for(const GrantLine::Choice& choice) const {
 
 void Grants::grant(Channel& channel, const Grant& granted) {
   channel.in.hold.issue_grant(granted, round_);
+  if (channel.lane == Lane::kProgram) not_to_pass_over_.erase(channel.peer);
   was_active_ = true;
   reserved_ += granted.slots;
   SLUICE_CHECK(reserved_ <= pool_.free());  // a granted message cannot be refused

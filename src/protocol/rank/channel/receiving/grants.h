@@ -1,6 +1,8 @@
 // Decides which held senders get the pool's free slots.
 #pragma once
 
+#include <set>
+
 #include "protocol/common/pool_pressure.h"
 #include "protocol/rank/channel/receiving/grant_line.h"
 
@@ -23,21 +25,32 @@ class Grants {
   bool admits(ContextId context, std::uint64_t slots, bool in_episode) const;
   // Whether such messages are likely to be rejected for now.
   bool is_scarce() const;
+  // Whether the pool is so full that the grants can bring only a few messages in a round trip.
+  bool are_stuck() const {
+    return reserved_ < headroom_ / 2 + 1 && pool_.free() <= pool_.capacity() / 4;
+  }
   // The network could fill the pool before the machine's lending has shrunk.
   PoolPressure pressure(bool program_is_away) const;
 
   void on_held(Channel& channel);
   // The held channel's backlog has changed, or its grant has ended.
   void enqueue(Channel& channel);
+  void on_answer(Channel& channel) {
+    if (passed_over_.contains(channel.peer) && channel.lane == Lane::kProgram) enqueue(channel);
+  }
   // Signs of what the program will receive next. A matched probe counts as a receive.
   void on_receive_started(const Pattern& pattern) {
     if (held_channels() > 0 && lane_of(pattern.context) == Lane::kProgram)
       line_.on_receive_started(pattern);
   }
   void on_probe_succeeded(const Pattern& pattern);
-  void issue(Time now);
-  // When the outstanding grants become overdue, unless something is heard of one of them.
-  Time deadline() const { return outstanding_ > 0 ? last_active_ + kReplyTimeout : kNever; }
+  // A grant would void a query's wishes, send cached data again, and keep some from being used. So
+  // a channel that `is_read_ahead` is passed over until its next answer, or for a short time.
+  using IsReadAhead = FunctionRef<bool(const Channel&)>;
+  void issue(Time now, IsReadAhead is_read_ahead);
+  Time deadline() const {
+    return std::min(overdue_at(), passed_over_.empty() ? kNever : passed_over_until_);
+  }
 
   void on_granted_message(std::uint64_t slots);
   void on_grant_end(const ReceiverHold::EndedGrant& ended);
@@ -47,9 +60,14 @@ class Grants {
   std::uint64_t completed() const { return completed_; }
 
  private:
-  std::size_t held_channels() const { return line_.size() + outstanding_ + overdue_; }
+  std::size_t held_channels() const {
+    return line_.size() + passed_over_.size() + outstanding_ + overdue_;
+  }
+  bool has_waiting() const { return !line_.empty() || !passed_over_.empty(); }
   std::uint64_t unreserved(std::uint64_t kept_back) const;
-  void serve_waiting();
+  // When the outstanding grants become overdue, unless something is heard of one of them.
+  Time overdue_at() const { return outstanding_ > 0 ? last_active_ + kReplyTimeout : kNever; }
+  void serve_waiting(Time now, IsReadAhead is_read_ahead);
   Grant share_for(const GrantLine::Choice& choice) const;
   void grant(Channel& channel, const Grant& granted);
 
@@ -69,6 +87,9 @@ class Grants {
   std::uint64_t completed_ = 0;
   std::uint64_t usual_slots_ = 1;  // of the larger granted messages
   GrantLine line_;
+  // Both are of the program's lane. The second are in the line, and have waited long enough.
+  std::set<RankId> passed_over_, not_to_pass_over_;
+  Time passed_over_until_{};
 };
 
 }  // namespace sluice

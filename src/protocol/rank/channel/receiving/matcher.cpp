@@ -31,6 +31,7 @@ PostedQueue& Matcher::queue_for(const Pattern& pattern) {
 
 void Matcher::post(PostedEntry& entry) {
   entry.number = next_number_++;
+  entry.has_wish = false;
   queue_for(entry.pattern).push_back(entry);
   count(entry, 1);
 }
@@ -93,6 +94,11 @@ UnexpectedMessage* Matcher::earliest_unexpected(const Pattern& pattern) {
   const Lane lane = lane_of(pattern.context);
   if (pattern.source == kAnySource) return unexpected_[index(lane)].earliest_for(pattern);
   return channels_.get(pattern.source, lane).in.queues.unexpected_.earliest_for(pattern);
+}
+
+bool Matcher::has_unexpected(const Pattern& pattern) {
+  if (pattern.source != kAnySource) return earliest_unexpected(pattern) != nullptr;
+  return unexpected_[index(lane_of(pattern.context))].has(pattern);
 }
 
 UnexpectedMessage* Matcher::find_unexpected(Channel& from, std::uint32_t id, std::uint64_t serial) {

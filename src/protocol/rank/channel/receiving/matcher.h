@@ -63,6 +63,8 @@ class Matcher {
   // The caller has made sure of the room.
   UnexpectedMessage& store(Channel& from, const Envelope& envelope, ConstBytes data);
   UnexpectedMessage* earliest_unexpected(const Pattern& pattern);
+  // Unlike that, it has no effect on the order of the pool's messages.
+  bool has_unexpected(const Pattern& pattern);
   // The message with this id or, if that is 0, the eager message with this serial.
   static UnexpectedMessage* find_unexpected(Channel& from, std::uint32_t id, std::uint64_t serial);
   // Out of the queue, but still in its slots.

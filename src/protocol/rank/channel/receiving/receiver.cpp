@@ -42,7 +42,7 @@ Receiver::Receiver(const EndpointConfig& config, Port& port, Channels& channels,
       episode_(config.recovery, port, counters_),
       demand_(port),
       grants_(matcher_.pool(), channels),
-      search_(config, channels, matcher_, delivery_, episode_, demand_, counters_) {}
+      search_(config, channels, matcher_, delivery_, episode_, grants_, demand_, counters_) {}
 
 // The envelope and the id are for take_despite_cancel(). A match replaces them.
 void Receiver::aim_at_probed_message(ReceiveRequest& receive) {
@@ -70,12 +70,13 @@ void Receiver::aim_at_probed_message(ReceiveRequest& receive) {
     matcher_.unlink(*message);
     consume(*message, receive);
     if (next) matcher_.prefetch(*next);
-    return;
+    return search_.on_receive_started(receive.pattern);
   }
   receive.entry.receive = &receive;
   matcher_.post(receive.entry);
   if (!Matcher::is_aimed(receive)) matcher_.sightings().on_posted(pattern);
-  search_.on_posted(pattern);
+  search_.on_posted(receive);
+  search_.on_receive_started(receive.pattern);
 }
 
 void Receiver::start(ReceiveRequest& receive) {
@@ -97,6 +98,7 @@ bool Receiver::post_postponed() {
 }
 
 void Receiver::start(ReceiveRequest& receive, const ClaimedMessage& message) {
+  if (message.set_aside != 0) return search_.deliver(receive, message);
   if (message.id != 0 && claims_.remove(message.envelope.source, message.id)) {
     receive.open_request = ReceiveRequest::kUnnumbered;  // the copy may not have been made yet
     delivery_.from_senders_copy(receive, message.envelope, message.id);
@@ -184,16 +186,15 @@ void Receiver::cancel(ReceiveRequest& receive) {
     if (!PostedQueue::is_linked(receive.entry) || Matcher::is_aimed(receive)) return;
     matcher_.unpost(receive.entry);
     matcher_.sightings().on_unposted(receive.pattern);
-    if (const std::optional<Offer> offer = search_.claim(receive.entry.pattern, WaitMode::kTest)) {
-      return delivery_.from_sender(receive, offer->envelope, offer->id, offer->address);
-    }
+    if (search_.claim_for(receive)) return;
   }
   receive.matched = {};
   receive.cancelled = true;
   mark_done(receive);
 }
 
-void Receiver::on_probe_succeeded(const Pattern& pattern) {
+void Receiver::on_probe_succeeded(const Pattern& pattern, const Envelope& found) {
+  search_.on_probe_succeeded(pattern, found);
   grants_.on_probe_succeeded(pattern);
   note_habit(pattern);
 }
@@ -202,18 +203,18 @@ std::optional<Envelope> Receiver::probe(const Pattern& pattern, WaitMode wait_mo
   if (postponed_.overlap(pattern)) return std::nullopt;
   if (const std::optional<Sighting> seen = matcher_.sightings().find_for_probe(pattern)) {
     if (pattern != seen->probed) search_.stop_probing(pattern);
-    on_probe_succeeded(pattern);
+    on_probe_succeeded(pattern, seen->envelope);
     return seen->envelope;
   }
   if (const UnexpectedMessage* message = matcher_.earliest_unexpected(pattern)) {
     search_.stop_probing(pattern);
-    on_probe_succeeded(pattern);
+    on_probe_succeeded(pattern, message->envelope);
     matcher_.sightings().supersede(pattern);
     return message->envelope;
   }
   const std::optional<Offer> offer = search_.probe(pattern, wait_mode);
   if (!offer) return std::nullopt;
-  on_probe_succeeded(pattern);
+  on_probe_succeeded(pattern, offer->envelope);
   matcher_.sightings().supersede(pattern);
   if (pattern.source == kAnySource) matcher_.sightings().add({pattern, offer->envelope, offer->id});
   return offer->envelope;
@@ -232,15 +233,17 @@ std::optional<ClaimedMessage> Receiver::claim(const Pattern& asked, WaitMode wai
     grants_.on_receive_started(asked);
     note_habit(asked);
     matcher_.unlink(*message);
+    search_.on_receive_started(asked);
     if (message->id != 0) claims_.add(message->envelope.source, message->id);
     return ClaimedMessage{.envelope = message->envelope, .unexpected = message, .id = message->id};
   }
-  const std::optional<Offer> offer = search_.claim(pattern, wait_mode);
-  if (!offer) return std::nullopt;
+  const std::optional<ClaimedMessage> claimed = search_.claim(pattern, wait_mode);
+  if (!claimed) return std::nullopt;
+  search_.on_receive_started(asked);
   grants_.on_receive_started(asked);
   note_habit(asked);
-  claims_.add(offer->envelope.source, offer->id);
-  return ClaimedMessage{.envelope = offer->envelope, .id = offer->id};
+  if (claimed->id != 0) claims_.add(claimed->envelope.source, claimed->id);
+  return claimed;
 }
 
 void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstBytes payload) {
@@ -253,9 +256,15 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
       return on_backlog_size(channel, backlog_in(header));
     case PacketKind::kOffer:
       if (header.has(kWantsAck)) demand_.on_sender_waiting();
-      return search_.on_offer(channel, header, payload);
+      search_.on_offer(channel, header, payload);
+      return grants_.on_answer(channel);
+    case PacketKind::kPreview:
+      return search_.on_preview(channel, header, payload);
+    case PacketKind::kListing:
+      return search_.on_listing(channel, header, payload);
     case PacketKind::kNoMatch:
-      return search_.on_no_match(channel, header);
+      search_.on_no_match(channel, header);
+      return grants_.on_answer(channel);
     case PacketKind::kNewSend:
       return search_.on_notice(channel, header);
     case PacketKind::kChunk:
@@ -334,9 +343,12 @@ void Receiver::on_message(Channel& channel, const PacketHeader& header, ConstByt
   if (header.has(kGranted)) {
     in.hold.on_granted_message(pool_slots(header));
     grants_.on_granted_message(pool_slots(header));
+    if (!search_.on_granted(channel, header)) {
+      counters_.bytes_resent += data_in(header, payload).size();
+      return in.acks.accept(header.sequence);
+    }
     demand_.on_arrival(in.hold.grant().rendezvous ? eager_slots(header.message_bytes())
                                                   : pool_slots(header));
-    if (header.id != 0) search_.on_left_backlog(channel, header.id);
     return accept(channel, header, payload, matcher_.earliest_receive(channel, header.envelope()));
   }
   if (header.has(kWantsAck)) owe_ack(channel, Urgency::kUrgent);
@@ -434,8 +446,8 @@ void Receiver::on_grant_end(Channel& channel, const BacklogSize& backlog) {
   grants_.on_grant_end(channel.in.hold.on_grant_end(backlog));
   search_.on_grant_end(channel);
   if (channel.in.hold.is_held()) {
-    grants_.enqueue(channel);
-    return search_.on_idle(channel);
+    search_.on_idle(channel);
+    return grants_.enqueue(channel);
   }
   episode_.on_reopened(channel);
   search_.on_reopened(channel);
@@ -480,8 +492,8 @@ bool Receiver::serve_held_channels() {
   bool answered_probe = false;
   if (!episode_.awaits_recovery()) {
     const Time now = port_.now();
-    grants_.issue(now);
-    answered_probe = search_.advance(grants_, now);
+    grants_.issue(now, [&](const Channel& channel) { return search_.reads_ahead(channel); });
+    answered_probe = search_.advance(now);
   }
   publish_closed();
   return answered_probe;
@@ -514,9 +526,9 @@ void Receiver::publish_closed() {
 bool Receiver::emit(Channel& channel) {
   Inbound& in = channel.in;
   const auto send = channels_.sending_on(channel);
-  return in.hold.send_rejection(send) && search_.send_take(channel) && in.acks.send_take(send) &&
+  return in.hold.send_rejection(send) && in.takes.send_due(send) && in.acks.send_take(send) &&
          delivery_.send_due(channel) && prefetcher_.send_due(channel) &&
-         in.hold.send_request(send) && in.acks.send_due(send) && in.flush.send_due(send);
+         search_.send_request(channel) && in.acks.send_due(send) && in.flush.send_due(send);
 }
 
 void Receiver::describe(EndpointStatus& status, bool with_peers) const {

@@ -105,7 +105,7 @@ class Receiver {
   void accept_rendezvous(Channel& channel, const PacketHeader& header, ConstBytes payload,
                          ReceiveRequest* receive);
   UnexpectedMessage& store(Channel& channel, const Envelope& envelope, ConstBytes data);
-  void on_probe_succeeded(const Pattern& pattern);
+  void on_probe_succeeded(const Pattern& pattern, const Envelope& found);
   void note_habit(const Pattern& pattern) {
     role_.on_receive(pattern);
     walk_.on_receive(pattern);

@@ -10,10 +10,7 @@ namespace {
 constexpr std::uint64_t kGrantsUntilEligible = 256;
 constexpr unsigned kOddsOfJumpingTheQueue = 8;
 
-SearchState& state_of(Channel& channel) {
-  if (!channel.in.search) channel.in.search = std::make_unique<SearchState>();
-  return *channel.in.search;
-}
+SearchState& state_of(Channel& channel) { return channel.in.search_state(); }
 
 // Either may be null.
 PostedEntry* earlier(PostedEntry* one, PostedEntry* other) {
@@ -43,90 +40,210 @@ bool settles(const Offer& offer, const Pattern& pattern) {
   return offer.queried.covers(pattern) && pattern.fits(offer.envelope);
 }
 
+std::optional<ConstBytes> data_in(const PacketHeader& offer, ConstBytes payload) {
+  return offer.has(kRendezvous) ? std::nullopt : std::optional(payload);
+}
+
+// The reply to a request that is under way may bring the message again, which is then dropped. But
+// the receive must not end while that reply could still read the sender's buffer. Nor can an eager
+// message's data be pulled once a grant has sent it.
+bool may_take(const Channel& channel, const Offer& offer, bool has_data) {
+  const ReceiverHold& hold = channel.in.hold;
+  if (has_data ? offer.is_of_copy : offer.is_long) return true;
+  const Query& query = hold.query();
+  return !hold.has_grant() && !(has_data && hold.has_query() && query.with_data &&
+                                query.pattern.admits(offer.envelope.context, offer.envelope.tag));
+}
+
 }  // namespace
 
 Search::Search(const EndpointConfig& config, Channels& channels, Matcher& matcher,
-               Delivery& delivery, Episode& episode, PoolDemand& demand, RankCounters& counters)
+               Delivery& delivery, Episode& episode, const Grants& grants, PoolDemand& demand,
+               RankCounters& counters)
     : channels_(channels),
       matcher_(matcher),
       delivery_(delivery),
       episode_(episode),
+      grants_(grants),
       demand_(demand),
       counters_(counters),
       probes_(matcher, config.search, config.ranks),
       hints_(config.search.tag_hints),
-      late_data_(config.max_payload),
+      index_(config),
+      offers_(config.search.offer_bytes + config.pool.size() / 8, counters),
+      read_ahead_(config, channels, matcher, index_, offers_, to_examine_),
       max_payload_(config.max_payload) {}
 
-void Search::on_posted(const Pattern& pattern) {
+void Search::on_posted(ReceiveRequest& receive) {
   if (episode_.held().empty()) return;
+  const Pattern pattern = receive.entry.pattern;
+  if (use_cached_offer(pattern)) outcome_ = ReadAhead::Outcome::kHadOffer;
+  if (PostedQueue::is_linked(receive.entry)) begin_search(pattern);
+}
+
+void Search::begin_search(const Pattern& pattern) {
   if (pattern.source == kAnySource) {  // it must wait its turn to query anyone
-    if (Channel* late = late_data_.channel()) to_examine_.include(*late);
+    outcome_ = ReadAhead::Outcome::kHadToWait;
     return;
   }
   Channel& channel = channels_.get(pattern.source, lane_of(pattern.context));
   if (!channel.in.hold.is_held()) return;
+  if (!BacklogIndex::rules_out(index_.listing_of(channel), pattern)) {
+    outcome_ = ReadAhead::Outcome::kHadToWait;
+  }
   channel.in.queues.doubt_stock();  // the pool had nothing that fits
   to_examine_.include(channel);
 }
 
-void Search::on_held(Channel& channel) { to_examine_.include(channel); }
+// A probe and the receive of its message count as one, and only once that message has gone.
+void Search::note_receive(const Pattern& pattern) {
+  const ReadAhead::Outcome outcome = std::exchange(outcome_, {});
+  if (lane_of(pattern.context) != Lane::kProgram) return;
+  const std::optional<Probed> probed = std::exchange(probed_, std::nullopt);
+  index_.on_receive();
+  if (probed) read_ahead_.on_receive(probed->pattern, probed->outcome, grants_.are_stuck());
+  if (probed && pattern.fits(probed->found)) return;
+  read_ahead_.on_receive(pattern, outcome, grants_.are_stuck());
+}
+
+void Search::on_probe_succeeded(const Pattern& pattern, const Envelope& found) {
+  const ReadAhead::Outcome outcome = std::exchange(outcome_, {});
+  if (index_.senders() == 0 || (probed_ && pattern == probed_->pattern)) return;
+  if (probed_) read_ahead_.on_receive(probed_->pattern, probed_->outcome, grants_.are_stuck());
+  probed_ = {pattern, found, outcome};
+}
+
+void Search::on_held(Channel& channel) {
+  index_.on_held(channel);
+  to_examine_.include(channel);
+}
 
 void Search::on_reopened(Channel& channel) {
-  SLUICE_CHECK(!channel.in.search || !channel.in.search->take_due_);
+  offers_.forget(channel);
+  read_ahead_.on_reopened(channel);
+  index_.on_reopened(channel);
   channel.in.search.reset();
   to_examine_.exclude(channel);
+  awaiting_turn_.exclude(channel);
   hints_.drop_all(channel);
-  late_data_.forget(channel);
-  spare_offer_.forget(channel);
+  if (index_.senders() == 0) {
+    probed_.reset();
+    read_ahead_.stop_guessing();
+  }
   if (episode_.held().empty()) probes_.clear();
+}
+
+bool Search::on_granted(Channel& channel, const PacketHeader& header) {
+  if (!channel.in.search) return true;
+  if (state_of(channel).taken_.contains(header.id)) return false;
+  index_.on_gone(channel, {header.context, header.tag});
+  if (header.id != 0) on_left_backlog(channel, header.id);
+  return true;
+}
+
+void Search::on_grant_end(Channel& channel) {
+  if (!channel.in.search) return;
+  data_queries_.on_ended(channel);
+  read_ahead_.on_query_ended(channel, false);
+  state_of(channel).taken_.clear();
+}
+
+// Grants go first in each pump, and a trickle of them would leave no turn to the wishes.
+void Search::on_idle(Channel& channel) {
+  to_examine_.include(channel);
+  if (read_ahead_.is_guessing() && !episode_.awaits_recovery() &&
+      channel.in.hold.backlog().oldest_slots > 0) {
+    examine(channel);
+  }
 }
 
 void Search::on_left_backlog(Channel& channel, std::uint32_t id) {
   if (!channel.in.search) return;
   std::optional<Offer>& offer = state_of(channel).offer_;
   if (offer && offer->id == id) offer.reset();
-  if (late_data_.of(channel, id)) late_data_.forget(channel);
-  const Offer* spare = spare_offer_.of(channel);
-  if (spare && spare->id == id) spare_offer_.forget(channel);
+  offers_.forget(channel.peer, id, false);
   probes_.forget(channel.peer, id);
 }
 
-// Returns the query, unless a grant has overridden it or a take has crossed it.
+// Returns the query, unless a grant has overridden it.
 std::optional<Query> Search::accept_reply(Channel& channel) {
+  std::optional<Query> answered = channel.in.hold.on_answer();
   SearchState& state = state_of(channel);
   data_queries_.on_ended(channel);
-  const std::optional<Query> answered = channel.in.hold.on_answer();
+  read_ahead_.on_query_ended(channel, true);
   if (!answered) return std::nullopt;
+  state.taken_.clear();
   state.cursor_.hint_was_in_vain = false;
   to_examine_.include(channel);
-  if (!state.query_is_void_) return answered;
-  SLUICE_MARK("search: a claim crossed the answer");
-  return std::nullopt;
+  return answered;
+}
+
+Offer Search::offer_in(const PacketHeader& header, ConstBytes payload, const Query& asked) {
+  const bool has_data = !header.has(kRendezvous);
+  const Envelope envelope = header.envelope();
+  require_of_peer(header.id != 0 && asked.pattern.fits(envelope) &&
+                      (!has_data || payload.size() == envelope.bytes),
+                  "offer that does not answer the query");
+  if (has_data) read_ahead_.on_data(payload.size());
+  const bool is_long = envelope.bytes > max_payload_;
+  return {.queried = asked.pattern,
+          .envelope = envelope,
+          .id = header.id,
+          .data_can_be_queried = has_data || (!asked.with_data && !is_long),
+          .is_long = is_long,
+          .is_of_copy = (header.sequence & kOfCopy) != 0,
+          .address = has_data ? 0 : word_in(payload)};
 }
 
 void Search::on_offer(Channel& channel, const PacketHeader& header, ConstBytes payload) {
-  const bool has_data = !header.has(kRendezvous);
-  if (const std::optional<Query> asked = accept_reply(channel)) {
-    SearchState& state = state_of(channel);
-    const Envelope envelope = header.envelope();
-    require_of_peer(header.id != 0 && asked->pattern.fits(envelope) &&
-                        (!has_data || payload.size() == envelope.bytes),
-                    "offer that does not answer the query");
-    if (state.offer_ && !state.offer_->data_can_be_queried) {
-      spare_offer_.consider(channel, *state.offer_, episode_.held_count());
-    }
-    state.offer_ = Offer{
-        .queried = asked->pattern,
-        .envelope = envelope,
-        .id = header.id,
-        .data_can_be_queried = has_data || (!asked->with_data && envelope.bytes <= max_payload_),
-        .address = has_data ? 0 : word_in(payload)};
-    if (state.query_is_for_probe_) answer_probe(asked->pattern, *state.offer_);
-    if (has_data && use_offer(channel, payload)) return;
-    if (has_data) late_data_.keep(channel, *state.offer_, payload);
+  const bool was_taken = channel.in.search && state_of(channel).taken_.contains(header.id);
+  const bool is_awaited = accept_reply(channel).has_value();
+  const Offer offer = offer_in(header, payload, channel.in.hold.query());
+  const std::optional<ConstBytes> data = data_in(header, payload);
+  if (was_taken) {
+    SLUICE_MARK("search: a take crossed the answer");
+    if (data) counters_.bytes_resent += payload.size();
+    return;
   }
-  if (has_data) counters_.bytes_resent += payload.size();
+  if (is_awaited) {
+    state_of(channel).offer_ = offer;
+    if (state_of(channel).query_is_for_probe_) answer_probe(offer.queried, offer);
+    if (data && use_offer(channel, data)) return;
+  }
+  offers_.add_first(channel, offer, data);
+}
+
+void Search::on_preview(Channel& channel, const PacketHeader& header, ConstBytes payload) {
+  channel.in.hold.on_early_answer();
+  require_of_peer(channel.in.search && lane_of(header.context) == channel.lane,
+                  "preview that nobody has wished for");
+  const Pattern wished{channel.peer, header.context,
+                       (header.sequence & kForAnyTag) != 0 ? kAnyTag : header.tag};
+  const Offer offer = offer_in(header, payload, {wished, true});
+  const std::optional<ConstBytes> data = data_in(header, payload);
+  if (!offers_.continues_run(channel, offer, (header.sequence & kFollows) == 0) ||
+      state_of(channel).taken_.contains(offer.id)) {
+    SLUICE_MARK("search: a preview was of no use");
+    if (data) counters_.bytes_resent += payload.size();
+    return;
+  }
+  if (offers_.has_run(channel, {wished.context, wished.tag})) {
+    return offers_.append(channel, offer, data);
+  }
+  if (match_if_settled(channel, offer, data)) return;
+  offers_.append(channel, offer, data);
+  for (const RankId source : {channel.peer, kAnySource}) {
+    const PostedEntry* const entry = matcher_.earliest_entry({source, wished.context, header.tag});
+    if (entry && !entry->receive && settles(offer, entry->pattern)) {
+      answer_probe(entry->pattern, offer);
+    }
+  }
+}
+
+void Search::on_listing(Channel& channel, const PacketHeader& header, ConstBytes payload) {
+  channel.in.hold.on_early_answer();
+  require_of_peer(channel.in.search != nullptr, "listing that nobody has asked for");
+  index_.on_listing(channel, listing_in(header, payload));
 }
 
 void Search::on_no_match(Channel& channel, const PacketHeader& header) {
@@ -135,6 +252,7 @@ void Search::on_no_match(Channel& channel, const PacketHeader& header) {
   QueryCursor& cursor = state_of(channel).cursor_;
   std::shift_right(cursor.nothing_fits.begin(), cursor.nothing_fits.end(), 1);
   cursor.nothing_fits.front() = NoMatch{asked->pattern, unused_tags_in(header, asked->pattern.tag)};
+  index_.on_no_match(channel, asked->pattern);
   cursor.hint_was_in_vain = hints_.drop(channel, asked->pattern);
   next_unanswered(channel);  // moves the cursor on, before a notice can wipe this answer out
 }
@@ -146,46 +264,82 @@ void Search::on_notice(Channel& channel, const PacketHeader& header) {
   to_examine_.include(channel);
   if (header.has(kOneSend)) {
     require_of_peer(lane_of(header.context) == channel.lane, "new-send notice from the wrong lane");
+    index_.on_new_send(channel, {header.context, header.tag});
     if (hints_.add(channel, {header.context, header.tag})) return;
     SLUICE_MARK("search: no room for a tag hint");
+  } else {
+    index_.void_listing(channel);
   }
   // Starting again at once could keep the later entries from ever being queried for.
   if (!cursor.restart_at) cursor.restart_at = matcher_.next_number();
 }
 
-bool Search::advance(const Grants& grants, Time now) {
+bool Search::advance(Time now) {
   now_ = now;
   data_queries_.advance(now);
-  make_wildcards_eligible(grants);
+  make_wildcards_eligible();
+  while (!awaiting_turn_.empty() && examine(*awaiting_turn_.front())) awaiting_turn_.pop_front();
   continue_round();
   while (!to_examine_.empty()) {
-    if (!examine(to_examine_.pop_front())) begin_round(0);
+    Channel& channel = to_examine_.pop_front();
+    if (!examine(channel)) awaiting_turn_.include(channel);
   }
   return std::exchange(answered_probe_, false);
+}
+
+bool Search::reads_ahead(const Channel& channel) const {
+  const ReceiverHold& hold = channel.in.hold;
+  return channel.lane == Lane::kProgram && read_ahead_.is_guessing() &&
+         ((hold.has_query() && hold.query().is_ahead) || offers_.has_any_from(channel.peer));
 }
 
 bool Search::is_over(const Channel& channel) const {
   const PostedEntry* newest_wildcard = matcher_.wildcard_queue(channel.lane).back();
   if (!newest_wildcard && !channel.in.queues.has_posted()) return true;
-  return channel.in.hold.is_idle() && !decltype(to_examine_)::is_linked(channel) &&
+  return channel.in.hold.is_idle() && !channel.to_examine.linked && !channel.awaiting_turn.linked &&
          left_in_round_ == 0 && (!newest_wildcard || newest_wildcard->number < eligible_below_);
 }
 
 // Querying thousands of senders is expensive, and needless for a wildcard that the next granted
 // message will satisfy. So a wildcard waits until the grants have stopped, or many have passed it
 // by.
-void Search::make_wildcards_eligible(const Grants& grants) {
-  if (grants.outstanding() == 0) {
+void Search::make_wildcards_eligible() {
+  if (grants_.outstanding() == 0 || (read_ahead_.is_guessing() && grants_.are_stuck())) {
     next_eligible_below_ = matcher_.next_number();
-  } else if (grants.completed() - grants_at_last_promotion_ < kGrantsUntilEligible) {
+  } else if (grants_.completed() - grants_at_last_promotion_ < kGrantsUntilEligible) {
     return;
   }
-  grants_at_last_promotion_ = grants.completed();
+  grants_at_last_promotion_ = grants_.completed();
   const std::uint64_t first_eligible = eligible_below_;
   eligible_below_ = std::exchange(next_eligible_below_, matcher_.next_number());
-  if (!has_eligible_wildcard(first_eligible)) return;
+  if (!has_eligible_wildcard(first_eligible) || examine_only_candidates(first_eligible)) return;
   vary_the_order();
-  begin_round(std::max<std::uint64_t>(first_eligible, 1));
+  begin_round(first_eligible);
+}
+
+// False if a round is needed, because many senders might have something for the wildcards that
+// have just become eligible.
+bool Search::examine_only_candidates(std::uint64_t first_number) {
+  constexpr std::size_t kMostForEach = 16;
+  const PostedEntry* const of_collective = matcher_.wildcard_queue(Lane::kCollective).back();
+  if (of_collective && of_collective->number >= first_number) return false;
+  std::vector<Channel*> candidates;
+  const PostedEntry* entry = matcher_.wildcard_queue(Lane::kProgram).back();
+  for (; entry && entry->number >= first_number; entry = entry->hook.previous) {
+    if (entry->number >= eligible_below_) continue;
+    // The round sees to it that senders with the same tag take turns.
+    std::size_t left = 1;
+    const auto add = [&](Channel& candidate) {
+      candidates.push_back(&candidate);
+      return left-- > 0;
+    };
+    if (!index_.visit_holders(entry->pattern, 0, add)) return false;
+    left = std::min(kMostForEach, index_.senders() / kMostForEach);
+    if (!index_.visit_unlisted(entry->pattern, add)) return false;
+  }
+  SLUICE_MARK("search: the index spared a round");
+  for (Channel* candidate : candidates) to_examine_.include(*candidate);
+  return true;
 }
 
 // The rounds for all patterns share one order. If a program receives several tags in turn, they can
@@ -220,25 +374,28 @@ void Search::begin_round(std::uint64_t first_number) {
 void Search::continue_round() {
   Episode::HeldChannels& held = episode_.held();
   for (; left_in_round_ > 0; --left_in_round_) {
-    if (held.empty() || (round_is_for_ > 0 && !has_eligible_wildcard(round_is_for_))) break;
+    if (held.empty() || !has_eligible_wildcard(round_is_for_)) break;
     if (!examine(*held.front())) return;
     held.push_back(held.pop_front());
   }
   left_in_round_ = 0;
 }
 
-bool Search::awaits_turn_for_data(Channel& channel) {
-  const std::optional<Offer>& offer = state_of(channel).offer_;
-  if (!offer || !offer->data_can_be_queried || late_data_.of(channel, offer->id)) return false;
-  const ReceiveRequest* receive = matcher_.earliest_receive(channel, offer->envelope);
-  return receive && receive->entry.pattern.source == kAnySource &&
-         !data_queries_.has_room_for(receive->entry);
+bool Search::is_sole_holder(const Channel& channel, const Pattern& pattern) const {
+  return pattern.source != kAnySource || index_.sole_holder(pattern) == &channel;
 }
 
-// The sender may have offered other messages since, but an offer stays true.
-void Search::recall(Channel& channel, const Offer& offer) {
-  const ReceiveRequest* receive = matcher_.earliest_receive(channel, offer.envelope);
-  if (receive && settles(offer, receive->pattern)) state_of(channel).offer_ = offer;
+std::optional<ConstBytes> Search::cached_data_of(const Offer& offer) const {
+  const OfferCache::Entry* const cached = offers_.find(offer.envelope.source, offer.id);
+  return cached ? cached->bytes() : std::nullopt;
+}
+
+bool Search::awaits_turn_for_data(Channel& channel) {
+  const std::optional<Offer>& offer = state_of(channel).offer_;
+  if (!offer || !offer->data_can_be_queried || cached_data_of(*offer)) return false;
+  const ReceiveRequest* receive = matcher_.earliest_receive(channel, offer->envelope);
+  return receive && !is_sole_holder(channel, receive->entry.pattern) &&
+         !data_queries_.has_room_for(receive->entry);
 }
 
 bool Search::is_sought(const Channel& channel) const {
@@ -246,21 +403,44 @@ bool Search::is_sought(const Channel& channel) const {
   return channel.in.queues.has_posted() || (wildcard && wildcard->number < eligible_below_);
 }
 
+// One sender at a time is asked, if it is known to have a message.
+bool Search::awaits_turn(const Channel& channel, const PostedEntry& entry) const {
+  const TagListing* const listing = index_.listing_of(channel);
+  return listing && !is_sole_holder(channel, entry.pattern) &&
+         !BacklogIndex::within(*listing, KeyRange::of(entry.pattern)).empty() &&
+         !data_queries_.has_room_for(entry);
+}
+
 // False if the channel must be examined again when a data query has ended.
 bool Search::examine(Channel& channel) {
   const ReceiverHold& hold = channel.in.hold;
   SLUICE_CHECK(hold.is_held());
   if (!hold.is_idle() || (!channel.in.search && !is_sought(channel))) return true;
+  const bool is_done = query_for_entries(channel);
+  if (!hold.is_idle()) return true;
+  std::optional<Query> wishes = read_ahead_.take_wishes(channel, std::nullopt);
+  if (!wishes) return is_done;
+  state_of(channel).query_is_for_probe_ = false;
+  issue(channel, std::move(*wishes));
+  return true;
+}
+
+bool Search::query_for_entries(Channel& channel) {
   const std::optional<Offer>& offer = state_of(channel).offer_;
-  if (const Offer* spare = spare_offer_.of(channel)) recall(channel, *spare);
-  if (late_data_.channel() == &channel) recall(channel, late_data_.offer());
   if (awaits_turn_for_data(channel)) return false;
-  if (offer) use_offer(channel, late_data_.of(channel, offer->id));
-  while (hold.is_idle()) {
+  if (offer) use_offer(channel, cached_data_of(*offer));
+  while (channel.in.hold.is_idle()) {
     PostedEntry* entry = next_entry(channel);
     if (!entry) break;
-    if (!entry->receive && offer && settles(*offer, entry->pattern)) {
+    const Pattern pattern{channel.peer, entry->pattern.context, entry->pattern.tag};
+    const OfferCache::Entry* const cached = offers_.earliest_for(pattern);
+    if (entry->receive && use_cached_offer(pattern)) continue;
+    if (!entry->receive && offer && settles(*offer, pattern)) {
       answer_probe(entry->pattern, *offer);
+    } else if (!entry->receive && cached) {
+      answer_probe(entry->pattern, cached->offer);
+    } else if (awaits_turn(channel, *entry)) {
+      return false;
     } else {
       query(channel, *entry);
     }
@@ -270,30 +450,54 @@ bool Search::examine(Channel& channel) {
 
 // The offered message belongs to the earliest receive that it fits, but only if it is that
 // receive's earliest message too. True if it was taken.
-bool Search::use_offer(Channel& channel, std::optional<ConstBytes> data) {
-  const Offer offer = *state_of(channel).offer_;
+bool Search::match_if_settled(Channel& channel, const Offer& offer,
+                              std::optional<ConstBytes> data) {
   ReceiveRequest* receive = matcher_.earliest_receive(channel, offer.envelope);
-  if (!receive) return false;
-  // After a claim the take is still due, and there is room for one only: another query waits for
-  // it.
-  if (!settles(offer, receive->pattern) || state_of(channel).take_due_) {
-    SLUICE_MARK("search: the offer fits an earlier, wider receive");
-    query(channel, receive->entry);
-    return false;
-  }
-  if (!data && offer.data_can_be_queried && receive->entry.pattern.source == kAnySource) {
-    SLUICE_MARK("search: an offered message was queried again for its data");
-    query(channel, receive->entry);
+  if (!receive || !settles(offer, receive->pattern) ||
+      !may_take(channel, offer, data.has_value()) ||
+      (!data && offer.data_can_be_queried && receive->entry.pattern.source == kAnySource)) {
     return false;
   }
   matcher_.match(*receive, offer.envelope);
-  take(channel, offer, data.has_value());
-  if (data) {
-    delivery_.from_packet(*receive, offer.envelope, *data);
-  } else {
-    delivery_.from_sender(*receive, offer.envelope, offer.id, offer.address);
-  }
+  deliver(*receive, offer, data);
   return true;
+}
+
+// The take comes last, since it ends the life of cached data.
+void Search::deliver(ReceiveRequest& receive, const Offer& offer, std::optional<ConstBytes> data) {
+  if (data) {
+    delivery_.from_packet(receive, offer.envelope, *data);
+  } else {
+    delivery_.from_sender(receive, offer.envelope, offer.id, offer.address);
+  }
+  take(channels_.get(offer.envelope.source, lane_of(offer.envelope.context)), offer,
+       data.has_value());
+}
+
+bool Search::use_cached_offer(const Pattern& pattern) {
+  const OfferCache::Entry* const cached = offers_.earliest_for(pattern);
+  if (!cached) return false;
+  const Offer offer = cached->offer;
+  Channel& channel = channels_.get(offer.envelope.source, lane_of(pattern.context));
+  if (!match_if_settled(channel, offer, cached_data_of(offer))) return false;
+  SLUICE_MARK("search: a cached offer was taken");
+  return true;
+}
+
+// For the channel's latest offer, while it has no request. If a receive fits the offer but cannot
+// have it yet, this asks what is missing.
+bool Search::use_offer(Channel& channel, std::optional<ConstBytes> data) {
+  const Offer offer = *state_of(channel).offer_;
+  if (match_if_settled(channel, offer, data)) return true;
+  ReceiveRequest* receive = matcher_.earliest_receive(channel, offer.envelope);
+  if (!receive) return false;
+  if (settles(offer, receive->pattern)) {
+    SLUICE_MARK("search: an offered message was queried again for its data");
+  } else {
+    SLUICE_MARK("search: the offer fits an earlier, wider receive");
+  }
+  query(channel, receive->entry);
+  return false;
 }
 
 // Tag hints go first. Each one that brings an offer uses up an entry that the cursor has passed, so
@@ -326,18 +530,39 @@ PostedEntry* Search::follow_hint(Channel& channel) {
   return nullptr;
 }
 
+// Moves the cursor past the entries with this source for which the sender has nothing, and returns
+// the next.
+PostedEntry* Search::skip_answered(Channel& channel, RankId source, std::uint64_t& done) {
+  PostedEntry* entry = matcher_.first_after(source, channel.lane, done);
+  if (!entry) return nullptr;
+  const TagListing* const listing = index_.listing_of(channel);
+  const bool is_whole = listing && listing->range == KeyRange{};
+  for (std::size_t passed = 0; entry; entry = PostedQueue::next(*entry)) {
+    if (!nothing_fits(state_of(channel).cursor_, *entry) &&
+        !BacklogIndex::rules_out(listing, entry->pattern)) {
+      break;
+    }
+    done = entry->number;
+    if (!is_whole || passed++ != listing->tags.size() || !entry->hook.next) continue;
+    // Thousands of receives may be posted for other senders' tags, so look this one's up instead.
+    PostedEntry* first = nullptr;
+    for (const TagCount& listed : listing->tags) {
+      first = earlier(first, matcher_.earliest_entry({source, listed.context, listed.tag}));
+    }
+    if (first && first->number <= done) continue;
+    SLUICE_MARK("search: a listing moved the cursor on");
+    done = (first ? first->number : matcher_.next_number()) - 1;
+    if (!first) return nullptr;
+    entry = first->hook.previous;
+  }
+  return entry;
+}
+
 // The earliest entry for which this sender is not known to have nothing.
 PostedEntry* Search::next_unanswered(Channel& channel) {
   QueryCursor& cursor = state_of(channel).cursor_;
-  const auto skip_answered = [&](RankId source, std::uint64_t& done) {
-    PostedEntry* entry = matcher_.first_after(source, channel.lane, done);
-    for (; entry && nothing_fits(cursor, *entry); entry = PostedQueue::next(*entry)) {
-      done = entry->number;
-    }
-    return entry;
-  };
-  PostedEntry* named = skip_answered(channel.peer, cursor.named_done);
-  PostedEntry* wildcard = skip_answered(kAnySource, cursor.wildcard_done);
+  PostedEntry* named = skip_answered(channel, channel.peer, cursor.named_done);
+  PostedEntry* wildcard = skip_answered(channel, kAnySource, cursor.wildcard_done);
   if (wildcard && wildcard->number >= eligible_below_) wildcard = nullptr;
   PostedEntry* next = earlier(named, wildcard);
 
@@ -353,37 +578,57 @@ void Search::answer_probe(const Pattern& pattern, const Offer& offer) {
   answered_probe_ = true;
 }
 
-void Search::query(Channel& channel, const PostedEntry& entry) {
-  state_of(channel).query_is_void_ = false;
+void Search::query(Channel& channel, PostedEntry& entry) {
+  const Pattern& pattern = entry.pattern;
   state_of(channel).query_is_for_probe_ = !entry.receive;
-  // A receive that names its sender will almost surely take the offer, so the data comes with it.
-  const bool is_data_query =
-      entry.receive && entry.pattern.source == kAnySource && data_queries_.has_room_for(entry);
-  const bool with_data = is_data_query || (entry.receive && entry.pattern.source != kAnySource);
-  channel.in.hold.issue_query({entry.pattern, with_data});
-  if (is_data_query) data_queries_.on_started(channel, entry.pattern, now_);
+  if (channel.lane == Lane::kProgram) read_ahead_.on_query(entry);
+  // If no other sender can serve the receive, it will almost surely take the offer. So the data
+  // comes with that.
+  const bool is_sure = is_sole_holder(channel, pattern);
+  const bool is_data_query = !is_sure && data_queries_.has_room_for(entry);
+  const bool with_data = (is_sure || is_data_query) && (entry.receive || read_ahead_.is_guessing());
+  if (is_data_query) data_queries_.on_started(channel, pattern, now_);
+  if (is_sure || is_data_query) read_ahead_.wish_for_posted(channel, entry);
+  issue(channel, *read_ahead_.take_wishes(channel, Query{pattern, with_data}));
+}
+
+void Search::issue(Channel& channel, Query query) {
+  // Nothing is wished for that has a run. So only a run for any tag can overlap with another.
+  SearchState& state = state_of(channel);
+  const auto note = [&](Tag tag) {
+    (tag == kAnyTag ? state.has_asked_for_any_tag_ : state.has_asked_for_a_tag_) = true;
+  };
+  note(query.pattern.tag);
+  for (const TagCount& wish : query.wishes) note(wish.tag);
+  query.may_overlap = state.has_asked_for_a_tag_ && state.has_asked_for_any_tag_;
+  query.listed_tags = index_.tags_to_ask_for(channel, query.pattern);
+  channel.in.hold.issue_query(std::move(query));
   channels_.note_output(channel);
+}
+
+bool Search::send_request(Channel& channel) {
+  ReceiverHold& hold = channel.in.hold;
+  return !hold.is_held() || hold.send_request([&](const PacketHeader& header) {
+    const ConstBytes wishes =
+        hold.has_query() ? std::as_bytes(std::span(hold.query().wishes)) : ConstBytes();
+    return channels_.send(channel, header, wishes.size(),
+                          [&](Bytes payload) { std::ranges::copy(wishes, payload.begin()); });
+  });
 }
 
 void Search::take(Channel& channel, const Offer& offer, bool had_data) {
-  SLUICE_CHECK(!channel.in.hold.has_grant() && !state_of(channel).take_due_);
-  state_of(channel).query_is_void_ = true;
-  state_of(channel).take_due_ = {offer.id, had_data};
+  ReceiverHold& hold = channel.in.hold;
+  SLUICE_CHECK(may_take(channel, offer, had_data));
+  if (!hold.is_idle()) state_of(channel).taken_.insert(offer.id);
+  channel.in.takes.add({offer.id, static_cast<std::uint8_t>((had_data ? kWithData : 0) |
+                                                            (hold.has_grant() ? kGranted : 0))});
   channels_.note_output(channel);
   demand_.on_arrival(eager_slots(offer.envelope.bytes));
   // Without its data it may be a rendezvous message, which counts as one slot in a backlog.
-  channel.in.hold.on_taken_message(had_data ? eager_slots(offer.envelope.bytes) : 1);
+  hold.on_taken_message(had_data ? eager_slots(offer.envelope.bytes) : 1);
+  index_.on_gone(channel, {offer.envelope.context, offer.envelope.tag});
+  offers_.forget(channel.peer, offer.id, had_data);
   on_left_backlog(channel, offer.id);
-}
-
-bool Search::send_take(Channel& channel) {
-  if (!channel.in.search) return true;
-  std::optional<SearchState::Take>& take = state_of(channel).take_due_;
-  return !take || channels_.send_if_due(channel, take,
-                                        {.kind = PacketKind::kTake,
-                                         .flags = take->had_data ? kWithData : PacketFlag{},
-                                         .urgency = Urgency::kUrgent,
-                                         .id = take->id});
 }
 
 bool Search::may_be_held(const Pattern& pattern) {
@@ -395,8 +640,13 @@ bool Search::may_be_held(const Pattern& pattern) {
 std::optional<Offer> Search::probe(const Pattern& pattern, WaitMode wait_mode) {
   if (!may_be_held(pattern)) return std::nullopt;
   const Offer* offer = probes_.offer_for(pattern);
+  if (const OfferCache::Entry* cached = offer ? nullptr : offers_.earliest_for(pattern)) {
+    probes_.resolve(pattern, cached->offer);
+    offer = &cached->offer;
+    outcome_ = std::max(outcome_, ReadAhead::Outcome::kHadOffer);
+  }
   if (!offer) {
-    if (probes_.add(pattern, wait_mode)) on_posted(pattern);
+    if (probes_.add(pattern, wait_mode)) begin_search(pattern);
     return std::nullopt;
   }
   Channel& channel = channels_.get(offer->envelope.source, lane_of(pattern.context));
@@ -414,17 +664,40 @@ void Search::narrow_probe(const Pattern& wide, const Pattern& named) {
   probes_.remove(wide);
 }
 
-std::optional<Offer> Search::claim(const Pattern& pattern, WaitMode wait_mode) {
+std::optional<ClaimedMessage> Search::claim(const Pattern& pattern, WaitMode wait_mode) {
   const std::optional<Offer> offer = probe(pattern, wait_mode);
   if (!offer) return std::nullopt;
   Channel& channel = channels_.get(offer->envelope.source, lane_of(pattern.context));
-  // A take must not cross a grant, whose reply could hold the same message. It cannot wait for
-  // queries too: a program that polls other patterns may always have one outstanding.
-  if (channel.in.hold.has_grant() || state_of(channel).take_due_) return std::nullopt;
-  SLUICE_MARK("probe: claimed a held message");
-  take(channel, *offer, false);
+  const std::optional<ConstBytes> data = cached_data_of(*offer);
+  ClaimedMessage claimed{.envelope = offer->envelope};
+  if (data && offers_.may_set_aside(*data) && may_take(channel, *offer, true)) {
+    SLUICE_MARK("probe: claimed a held message with its data");
+    claimed.set_aside = offers_.set_aside(*data);
+  } else if (may_take(channel, *offer, false)) {
+    SLUICE_MARK("probe: claimed a held message");
+    claimed.id = offer->id;
+  } else {
+    return std::nullopt;
+  }
+  take(channel, *offer, claimed.id == 0);
   matcher_.sightings().forget(offer->envelope);
-  return offer;
+  return claimed;
+}
+
+void Search::deliver(ReceiveRequest& receive, const ClaimedMessage& message) {
+  delivery_.from_packet(receive, message.envelope, offers_.take_back(message.set_aside));
+}
+
+bool Search::claim_for(ReceiveRequest& receive) {
+  const std::optional<Offer> offer = probe(receive.entry.pattern, WaitMode::kTest);
+  if (!offer) return false;
+  const Channel& channel = channels_.get(offer->envelope.source, lane_of(offer->envelope.context));
+  std::optional<ConstBytes> data = cached_data_of(*offer);
+  if (!may_take(channel, *offer, true)) data.reset();
+  if (!may_take(channel, *offer, data.has_value())) return false;
+  deliver(receive, *offer, data);
+  matcher_.sightings().forget(offer->envelope);
+  return true;
 }
 
 }  // namespace sluice

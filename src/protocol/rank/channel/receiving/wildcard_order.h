@@ -33,6 +33,9 @@ class WildcardOrder {
     UnexpectedMessage* const message = prompt_.earliest_for(pattern);
     return message || !lagging_.front() ? message : earliest_lagging_for(pattern);
   }
+  bool has(const Pattern& pattern) {
+    return prompt_.earliest_for(pattern) || lagging_.earliest_for(pattern);
+  }
 
   // For the message that came last.
   void await_data(UnexpectedMessage& message);

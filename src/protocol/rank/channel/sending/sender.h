@@ -39,8 +39,8 @@ class Sender {
   void on_ack(Channel& channel, std::uint32_t next_expected);
   void on_reject(Channel& channel);
   void on_grant(Channel& channel, const Grant& grant);
-  void on_query(Channel& channel, const Query& query);
-  void on_take(Channel& channel, std::uint32_t id, bool had_data);
+  void on_query(Channel& channel, Query query);
+  void on_take(Channel& channel, std::uint32_t id, bool had_data, bool crosses_grant);
   void on_clear_to_send(Channel& channel, std::uint32_t id, std::uint64_t offset, std::uint64_t end,
                         bool wants_chunk);
   void on_invitation(Channel& channel, Invitation invitation) {
@@ -73,6 +73,9 @@ class Sender {
   bool serve_grant(Channel& channel);
   bool send_granted_envelope(Channel& channel);
   bool serve_query(Channel& channel);
+  bool send_listing(Channel& channel);
+  bool send_previews(Channel& channel);
+  bool send_offer(Channel& channel, OutgoingMessage& message, PacketHeader header, bool with_data);
   bool stream_chunks(Channel& channel);
   bool break_off_chunks(Channel& channel, SendRequest& send);
   bool keeps_program_waiting(const Outbound& out) const;

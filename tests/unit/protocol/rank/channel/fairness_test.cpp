@@ -2,6 +2,7 @@
 // their turn.
 #include <array>
 
+#include "protocol/rank/channel/hold.h"
 #include "scripted_endpoint.h"
 
 namespace sluice::testing {
@@ -21,9 +22,12 @@ class Fairness : public ScriptedEndpoint {
     pump();
   }
 
-  // The senders answer grants at once, and queries never.
+  // The senders answer grants at once, and queries never. A grant may wait a little for those.
   void serve_grants() {
-    pump();
+    if (std::ranges::count(pump(), kGrant) == 0) {
+      clock += kReplyTimeout;
+      pump();
+    }
     for (const PacketHeader& header : std::vector(sent)) {
       if (header.kind != kGrant) continue;
       const auto slots = static_cast<std::uint32_t>(SlotArena::slots_for(kLarge));

@@ -36,9 +36,11 @@ class ProbedInABacklog : public ScriptedEndpoint {
 };
 
 TEST_F(ProbedInABacklog, TheReceiveGetsItEvenIfItsSenderCancelsThen) {
+  post(0);
+  ASSERT_EQ(pump(), Kinds{kGrant});  // so the receive cannot take the offer at once
   endpoint.start(receive);
-  another_sender_sends();  // which finds no receive, and no room
-  EXPECT_EQ(feed({.kind = kCancel, .id = kId}), (Kinds{kReject, kTake, kClearToSend, kCancelAck}));
+  another_sender_sends();  // which finds no receive
+  EXPECT_EQ(feed({.kind = kCancel, .id = kId}), (Kinds{kTake, kClearToSend, kCancelAck}));
   EXPECT_EQ(receive.matched.source, kPeer);
 }
 
