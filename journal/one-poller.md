@@ -13,6 +13,7 @@
 - **A woken thread asks its condition again,** since a cancel may have undone it. So a condition must not use up its news. We read them all, and one did: a collective file call's `Server::look` tells of a freed batch only once. It is latched now. No test forces that case.
 - **Background threads take no part.** One of them as the poller would never run a user's operation that a parked thread waits for.
 - **A signal handler can hold the poller,** where other threads used to carry on. The watchdog therefore hands the role on every 2 s.
+- **Our first hand-over [counted on any thread that had been woken](bugs/held-thread-stalls-the-other-waiters.md),** to save a wake-up. That was wrong.
 
 ## Result
 µs of the rank's processor time for a message and its answer, in one run each on 12 shared cores:

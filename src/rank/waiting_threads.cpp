@@ -7,7 +7,6 @@ void WaitingThreads::Waiter::park(FunctionRef<void()> wait) {
   all_.parked_.push_back(*this);
   wait();
   SLUICE_CHECK(!hook_.linked);
-  --all_.woken_;
 }
 
 void WaitingThreads::Waiter::sleep() {
@@ -36,13 +35,16 @@ void WaitingThreads::replace_poller() {
 void WaitingThreads::on_end_of(const Waiter& waiter) {
   if (poller_ == &waiter) poller_ = nullptr;
   if (poller_ || parked_.empty()) return;
-  if (!waiter.has_failed_()) wake_those_done();
-  if (woken_ == 0) wake(*parked_.back());  // which is likeliest to be still awake
+  while (!parked_.empty() && waiter.has_failed_()) wake(*parked_.back());
+  const std::size_t parked_before = parked_.size();
+  wake_those_done();
+  // One that was woken earlier cannot be counted on: a signal handler may be holding it. The last
+  // to park is likeliest to be still awake.
+  if (!parked_.empty() && parked_.size() == parked_before) wake(*parked_.back());
 }
 
 void WaitingThreads::wake(Waiter& waiter) {
   parked_.erase(waiter);
-  ++woken_;
   waiter.is_woken_.store(true);
   waiter.bell_.ring();
 }

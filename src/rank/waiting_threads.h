@@ -66,7 +66,6 @@ class WaitingThreads {
 
   const Waiter* poller_ = nullptr;
   IntrusiveList<Waiter, &Waiter::hook_> parked_;
-  int woken_ = 0;  // that have yet to take the mutex
 };
 
 }  // namespace sluice

@@ -56,6 +56,27 @@ TEST(WaitingThreads, APollerThatLeavesAFailedJobWakesAnotherAndAsksNoCondition) 
   EXPECT_FALSE(was_asked);
 }
 
+// Parks two waiters, and ends their poller's wait.
+void expect_both_woken(FunctionRef<bool()> first_is_done, FunctionRef<bool()> has_failed) {
+  park_behind_a_poller(first_is_done, has_failed, [&](auto& all, auto& first, auto& poller) {
+    WaitingThreads::Waiter second(all, kFalse, has_failed);
+    second.become_poller();
+    poller->become_poller();
+    second.park([&] {
+      all.wake_those_done();
+      poller.reset();
+      EXPECT_TRUE(first.is_woken());
+      EXPECT_TRUE(second.is_woken());
+    });
+  });
+}
+
+TEST(WaitingThreads, OneThatWasWokenAndHasNotComeIsNoSuccessor) {
+  expect_both_woken(kTrue, kFalse);
+}
+
+TEST(WaitingThreads, AFailureWakesAllAtOnce) { expect_both_woken(kFalse, kTrue); }
+
 TEST(WaitingThreads, APollerThatIsHeldUpCanBeReplaced) {
   park_behind_a_poller(kFalse, kFalse, [&](auto& all, auto& parked, auto& poller) {
     all.replace_poller();
