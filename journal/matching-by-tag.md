@@ -50,6 +50,7 @@ known not to be indexed.
 | **one lazy index for each kind of search** | a program pays only for the kinds that it uses on long queues. The number lies in the padding of the list's hook, so a slot's head does not grow |
 
 The price is memory: each kind can add a quarter of the pool, and a program that uses all five on a full pool adds five quarters.
+A tester measured 60 MiB beside a pool of 64, and found that an index which got no memory ended a job that 960cbcf4 had finished. Such a search now frees the list's indexes and walks, as do the next 1,000.
 
 **Measured.** Two ranks, a random order, the default pool, milliseconds of processor time for 8,000 / 80,000 messages. Each is one run at a load of about 60, so only the orders of magnitude count.
 

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <limits>
 #include <memory>
+#include <new>
 
 #include "protocol/common/envelope.h"
 #include "protocol/rank/base/lazy_index.h"
@@ -113,6 +114,8 @@ class TaggedList : IntrusiveList<T, kHook> {
   }
 
  private:
+  static constexpr std::uint32_t kWalksWithoutMemory = 1000;
+
   template <class Key>
   using Index = LazyIndex<T, kHook, Key>;
 
@@ -154,9 +157,18 @@ class TaggedList : IntrusiveList<T, kHook> {
 
   template <class Key, class Predicate, class LookUp>
   [[gnu::noinline]] T* search_by_index(Index<Key> Indexes::*which, Predicate fits, LookUp look_up) {
-    Index<Key>& index = indexes().*which;
-    T* const item = look_up(index);
-    return item ? item : extend(index, fits);
+    if (walks_left_ == 0) {
+      try {
+        Index<Key>& index = indexes().*which;
+        T* const item = look_up(index);
+        return item ? item : extend(index, fits);
+      } catch (const std::bad_alloc&) {  // only speed depends on it, so the program gets the memory
+        drop_indexes();
+        walks_left_ = kWalksWithoutMemory;
+      }
+    }
+    --walks_left_;
+    return find(fits);
   }
 
   // With enough numbers left for all items.
@@ -199,6 +211,7 @@ class TaggedList : IntrusiveList<T, kHook> {
   }
 
   std::unique_ptr<Indexes> indexes_;
+  std::uint32_t walks_left_ = 0;  // before the next try to build an index
 };
 
 }  // namespace sluice

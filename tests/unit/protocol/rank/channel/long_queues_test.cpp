@@ -24,14 +24,19 @@ std::vector<int> in_order(Order order, int count) {
 }
 
 std::int64_t steps = 0;
+std::int64_t step_without_memory = -1;  // stands for an allocation that fails
+
+void step() {
+  if (++steps == step_without_memory) throw std::bad_alloc();
+}
 
 struct Item {
   TagKey key;
   std::uint64_t serial = 0;
   ListHook<Item> hook;
 
-  TagKey tag_key() const { return ++steps, key; }
-  std::uint64_t name() const { return ++steps, serial; }
+  TagKey tag_key() const { return step(), key; }
+  std::uint64_t name() const { return step(), serial; }
 };
 
 using List = TaggedList<Item, &Item::hook>;
@@ -102,6 +107,20 @@ TEST_P(LongQueue, ProbesWithChangingTagsFindNothing) {
   expect_no_walks<Arrivals>(own_tag, [](Arrivals& queue, Item& item) {
     ASSERT_EQ(queue.earliest_for({.context = 2, .tag = 1'000'000 + item.key.second}), nullptr);
   });
+}
+
+TEST_P(LongQueue, ASearchWalksOnIfItsIndexFindsNoMemory) {
+  std::deque<Item> items;
+  List list;
+  for (int place = 0; place < 2000; ++place)
+    list.push_back(items.emplace_back(Item{one_tag(place), place + 1U}));
+  step_without_memory = steps + 1000;
+  ASSERT_EQ(list.find_named(2000), &items.back());
+  ASSERT_GT(steps, std::exchange(step_without_memory, -1));
+  for (const int place : in_order(GetParam(), 2000)) {
+    ASSERT_EQ(list.find_named(place + 1), &items[place]);
+    list.erase(items[place]);
+  }
 }
 
 // In the pool and in the backlog, copied or waiting, and behind posted receives that do not fit.
