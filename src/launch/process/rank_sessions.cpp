@@ -100,7 +100,8 @@ void RankSessions::become_sweeper(int lifeline, int name, Duration grace) {
   while (!os::wait_for_input(STDIN_FILENO, os::now() + std::chrono::seconds(1))) {
     const Time now = os::now();
     const Time deadline = deadline_[0];
-    if (now >= deadline && std::exchange(swept_for, deadline) != deadline) kill_all();
+    if (now >= deadline && std::exchange(swept_for, deadline) != deadline)
+      kill_all_while([&] { return now >= deadline_[0].load(); });
   }
   if (bool has_succeeded = false; read(STDIN_FILENO, &has_succeeded, 1) == 1) {
     orphan_sign_.stop_pulse();
@@ -158,13 +159,21 @@ void RankSessions::wait_for_ranks(Time deadline) {
   }
 }
 
-// One may fork between the search and its death.
 void RankSessions::kill_all() {
+  kill_all_while([] { return true; });
+}
+
+// One may fork between the search and its death. The next attempt gets its deadline before it has
+// ranks, so a process that was found before `is_due` held is none of those.
+void RankSessions::kill_all_while(FunctionRef<bool()> is_due) {
   forget_the_empty();
-  signal_all(SIGKILL);
+  for (const Group& group : own_) {
+    if (const pid_t id = group.id; id != 0 && is_due()) kill(-id, SIGKILL);
+  }
   std::set<pid_t> killed;
   for (bool has_found_more = true; std::exchange(has_found_more, false);) {
     for (const pid_t process : processes_of_ranks()) {
+      if (!is_due()) return;
       kill(process, SIGKILL);
       has_found_more |= killed.insert(process).second;
     }

@@ -10,6 +10,7 @@
 #include <atomic>
 #include <string>
 
+#include "base/function_ref.h"
 #include "base/types.h"
 #include "launch/process/orphan_sign.h"
 #include "launch/process/rank_spawner.h"
@@ -72,6 +73,7 @@ class RankSessions {
   };
 
   [[noreturn]] void become_sweeper(int lifeline, int name, Duration grace);
+  void kill_all_while(FunctionRef<bool()> is_due);
   bool answers_for_other_hosts() const;
   void wait_for_ranks(Time deadline);
 

@@ -9,7 +9,7 @@ import network
 import processes
 import ssh_hosts
 from harness import subject, wait_until
-from job_test import SANITIZED, SLUICE
+from job_test import BUILD, SANITIZED, SLUICE, free_port
 
 PROGRAM = (subject(), "stubborn")
 
@@ -93,6 +93,22 @@ class LongTerms(ssh_hosts.SshTest):
         processes.wait_until(lambda: any(run.process.poll() for run in old)
                              or all(len(run.lines("ready")) > 1 for run in old), 150, "a restart")
         self.assertEqual([len(run.lines("ready")) for run in old], [2, 2], old[0].err)
+
+    def test_a_slow_sweep_for_a_lease_that_has_run_out_spares_the_next_attempt(self):
+        port, slow = free_port(), ("env", f"LD_PRELOAD={BUILD}/tests/libslow_sweeper.so")
+        runs = [self.start_node(node, 2, port, "-n", 2, "--restarts", 1, "--grace", 0, *PROGRAM,
+                                under=slow) for node in range(2)]
+        wait_until(lambda: all(run.lines("ready") for run in runs), "the ranks")
+        frozen = [pid for pid, name in self.processes().items() if name != "sluice-sweeper"]
+        processes.send_signal(frozen, signal.SIGSTOP)
+        wait_until(lambda: len(list(self.directory.glob("sweeping.*"))) == 2, "the sweeps")
+        processes.send_signal(frozen, signal.SIGCONT)
+        wait_until(lambda: all(len(run.lines("ready")) == 2 for run in runs), "the restart")
+        ranks = [pid for pid, name in self.processes().items() if name == "subject"]
+        (self.directory / "sweep").touch()
+        wait_until(lambda: not list(self.directory.glob("sweeping.*")), "the sweeps to go on")
+        time.sleep(2)
+        self.assertEqual([pid.is_still_its_own() for pid in ranks], [True, True], runs[0].err)
 
     def test_a_rebooted_machine_does_not_wait_for_the_file_on_its_own_disk(self):
         def start(host):
