@@ -22,5 +22,13 @@ Ranks need not take the *right* way, only the *same* one, and the tree can carry
 A long one is expected if the same history was followed by one on both of its last two occasions. Any round of up to nine sums is thus learnt.
 **What it costs:** a long sum that follows nine or more short ones still pays for the word, and the first short one after a run of long ones takes the tree.
 
+## Result
+µs with 16 ranks as 4 nodes on an idle AMD EPYC, as the medians of three runs in turn. The slower code was not timed again.
+
+| | 960cbcf4, before the word | now | MPICH 4 |
+|---|---|---|---|
+| a sum of 8 KiB | 51, 51, 48 | 47, 53, 46 | 109, 112, 114 |
+| that and one of 16 bytes | 71, 77, 71 | 71, 68, 73 | 182, 159, 150 |
+
 ## Tests
 `Carriers.ARepeatedRoundOfLongAndShortSumsCrossesOnlyOnceForEach` counts crossings and writes. `AllRanksHearOfAnotherLengthWhateverLengthTheyExpect` makes the mistake under each expectation.
