@@ -57,5 +57,5 @@ MPICH is at [the floor of TCP](pushes.md#the-roofline), and the gap to it grows 
 Each byte sent is tagged and checked, and copied for a possible rejection; on a lane it is also copied into the ring and out of the arrivals. [At 7 GB/s](what-holds-halos-back.md#the-account) the two tags alone are 0.3 µs a KiB.
 So with authentication, the floor at 16 KiB is about 199 + 19 µs, a ratio of **0.91,** and at 32 KiB 0.86. On the Xeon, faces of 28 to 48 kB showed no step at the thresholds of pushes and loans, so moving those is no cure.
 
-A trace of `stencil-16-light`'s busiest sender showed its batches beating MPICH's writes, at 110 µs against 255 for 32 results. The step then waits for the collector, whose time is spread over reads, tags, copies and four writes of credit.
+A trace of `stencil-16-light`'s busiest sender showed its batches beating MPICH's writes, at 110 µs for 32 results against 255, of which one slow write had 58. The step then waits for the collector, whose time is spread over reads, tags, copies and four writes of credit.
 A tick of an agent takes some 21 µs of its rank's core, in no one place. On many machines with clocks of their own, some tick will fall into every step.
