@@ -164,7 +164,7 @@ void Crowd(int round) {
 void Bystanders(int /*round*/) {
   constexpr int kThreads = 100;
   constexpr int kMessages = 200;
-  constexpr int kMostSleepsForAMessage = 30;
+  constexpr int kMostSleeps = 7 * (kMessages + kThreads);  // it takes 1 to 3 for each
   Stream stream(kThreads);
   if (Leads(0)) {
     stream.Receive(Partner(), 0);
@@ -194,7 +194,7 @@ void Bystanders(int /*round*/) {
   }
   threads.clear();
   std::printf("the bystanders slept %ld times\n", sleeps.load());
-  EXPECT(sleeps < kMostSleepsForAMessage * (kMessages + kThreads));
+  EXPECT(sleeps < kMostSleeps);
 }
 
 // The count of awaited packets only ever falls while a rank that spins does not set it, so in a
