@@ -30,6 +30,7 @@ class Peer : private Regrouping::Port {
   void on_word(Word word, const Message& body);
   void on_interrupt(int signal);
   void begin_to_leave(Leave why);
+  JobFailure shutdown_of_this_machine() const;
   JobFailure interruption() const;
   void leave_the_others();
   void on_child_exited(const EndedChild& child);

@@ -25,7 +25,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Standing, keeper, reaches, card, process, tic
                                    backed_ago_ns, lent_ago_ns, lent_to_any_ago_ns, attempt, seed,
                                    phase, has_accepted, have_all_accepted, sees_it_run, has_enough,
                                    may_run_elsewhere, may_have_run_elsewhere, news, outcome,
-                                   is_overruled, final_code)
+                                   is_overruled, is_restart_free, final_code)
 
 namespace launch {
 

@@ -190,17 +190,21 @@ bool Controller::needs_successor(KeeperId id, Time now) const {
 
 void Controller::on_successor(KeeperId keeper, Time now) {
   Time old_ranks_gone_at = keepers_.at(keeper).old_ranks_gone_at;
+  const bool has_left = keepers_[keeper].leave != Leave::kNone || keepers_[keeper].follows_a_leaver;
   if (const std::optional<NodeId> machine = machine_of(keeper)) {
     on_gone(keeper, "its keeper has died");
     if (config_.post == Post::kFront) old_ranks_gone_at = ranks_are_gone_at(keepers_[keeper]);
     note_loss(*machine);
     suspect_ = machine;
   } else if (const auto seat = std::ranges::find(roster(), keeper);
-             seat != roster().end() && keepers_[keeper].state == State::kBusy) {
+             seat != roster().end() &&
+             (keepers_[keeper].state == State::kBusy || (has_left && is_running_))) {
     note_loss(static_cast<NodeId>(seat - roster().begin()));
   }
-  keepers_[keeper] = {
-      .state = State::kEnded, .heard_at = now, .old_ranks_gone_at = old_ranks_gone_at};
+  keepers_[keeper] = {.state = State::kEnded,
+                      .heard_at = now,
+                      .old_ranks_gone_at = old_ranks_gone_at,
+                      .follows_a_leaver = has_left};
 }
 
 void Controller::await_keepers_anew() {

@@ -166,6 +166,9 @@ class Controller {
   const Outcome& outcome() const { return outcome_; }  // of the latest attempt, so far
   // Whether that is our own, for a stop, a shutdown or the time limit, and no machine's.
   bool has_overruled() const { return has_overruled_; }
+  // A planned departure has ended that attempt. The second is for an earlier controller's word.
+  bool is_restart_free() const { return is_restart_free_; }
+  void make_restart_free() { is_restart_free_ = true; }
 
  private:
   // A keeper that was heard this recently is taken to be there.
@@ -182,6 +185,7 @@ class Controller {
     Time old_ranks_gone_at{};  // those of the keeper that it has succeeded
     bool is_line_closed = false;
     bool has_orphans = false;
+    bool follows_a_leaver = false;    // in its seat, since the latest attempt began
     std::int32_t had_notice_in = -1;  // that attempt
     bool is_on_our_host = false;      // so no cut can part us
     std::optional<NodeId> machine;

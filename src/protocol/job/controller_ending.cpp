@@ -144,7 +144,8 @@ void Controller::judge_stop_requests(Time now) {
   if (asker != Asker::kMachine) return;
   if (outcome_.blame.kind != Blame::Kind::kMachine)
     overrule(shutdown_failure(all.machine, name_of(all.machine)));
-  is_restart_free_ = keepers_[roster().at(outcome_.blame.machine)].leave != Leave::kNone;
+  const Keeper& blamed = keepers_[roster().at(outcome_.blame.machine)];
+  is_restart_free_ |= blamed.leave != Leave::kNone || blamed.follows_a_leaver;
   for (NodeId machine = 0; machine < config_.machines; ++machine) {
     if (keepers_[roster()[machine]].leave != Leave::kNone) note_loss(machine);
   }

@@ -64,8 +64,8 @@ void Controller::regroup(Time now) {
   if (is_any_in_doubt || awaits_orphans()) return;
   // An earlier job may have moved to a spare, which has yet to tell us.
   spares_due_by_ = std::min(spares_due_by_, now + kFresh);
-  const auto is_awaited = [](const Keeper& each) {
-    return each.state == State::kAwaited && !each.why_gone;
+  const auto is_awaited = [&](const Keeper& each) {
+    return each.state == State::kAwaited && !each.why_gone && now < calls_due_by_;
   };
   if (now < spares_due_by_ && std::ranges::any_of(keepers_, is_awaited)) return;
   fill_seats(is_available, now);
@@ -180,6 +180,7 @@ void Controller::enter_attempt(Time now) {
   for (NodeId machine = 0; machine < config_.machines; ++machine) {
     keepers_[roster()[machine]].state = State::kBusy;
     keepers_[roster()[machine]].machine = machine;
+    keepers_[roster()[machine]].follows_a_leaver = false;
   }
   spares_.on_seated(roster());
   if (record_.restarts_used == config_.restarts) may_restart_ = false;

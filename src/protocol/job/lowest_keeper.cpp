@@ -85,7 +85,9 @@ void Regrouping::run_controller(Time now) {
   if (job_began_at_ != kNever) controller_->start_clock(job_began_at_);
   if (own_.stop.by_user != 0) controller_->on_wish({}, now);
   repeat_missed_drains(now);
+  if (own_.is_restart_free) controller_->make_restart_free();
   controller_->advance(now);
+  own_.is_restart_free = controller_->is_restart_free();
   own_.spares_left = controller_->spares_left();
   // Each take-over begins the wait for the silent anew, and the others must not give up meanwhile.
   if (own_.awaits_restart() && controller_->is_running() && hears_enough_to_restart(now)) {

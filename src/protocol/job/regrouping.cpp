@@ -115,6 +115,7 @@ void Regrouping::on_heard(const Standing& other, const Plan* plan, Time now) {
       backed_at_ = std::max(backed_at_, written_after - Duration(other.backed_ago_ns));
   }
   own_.have_all_accepted |= other.have_all_accepted;
+  own_.is_restart_free |= other.is_restart_free;
   if (other.final_code) own_.final_code = other.final_code;
   if (other.sees_it_run || other.has_enough) waiting_since_ = now;
   if (other.news <= own_.news) return;

@@ -95,6 +95,7 @@ struct Standing {
   News news = News::kNone;
   Outcome outcome;                         // if there is news
   bool is_overruled = false;               // as Controller::has_overruled()
+  bool is_restart_free = false;            // likewise
   std::optional<std::int32_t> final_code;  // machine 0's, after its report
 };
 

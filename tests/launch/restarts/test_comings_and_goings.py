@@ -190,6 +190,16 @@ class OverSsh(Table, ssh_hosts.SshTest):
         self.finish(lost=[1])
         self.assertEqual(self.report()["lost_machines"][0]["host"], network.address(1))
 
+    def test_a_shutdown_uses_up_no_restart_if_a_host_was_added_before(self):
+        self.begin(2, 0)
+        self.add_host(4)
+        [keeper] = [pid for pid, name in self.processes_on(1).items() if name == "sluice-keeper"]
+        processes.send_signal([keeper], signal.SIGTERM)
+        self.await_attempt(2)
+        self.assertNotIn("restart 1", self.said())
+        self.finish(lost=[1])
+        self.assertEqual(self.report()["lost_machines"][0]["host"], network.address(1))
+
     def test_hosts_that_are_added_become_spares_as_others_are_drained(self):
         self.begin(2, 1)
         self.add_host(3)
@@ -236,6 +246,26 @@ class UnderJoin(Table, ssh_hosts.HostsTest):
 
     def test_a_rack_that_reboots_is_waited_for(self):
         self.check_rebooting_rack()
+
+    def test_the_eviction_of_machine_0_uses_up_no_restart(self):
+        self.begin(2, 0)
+        self.jobs[0].process.terminate()
+        self.jobs[0].process.wait(60)
+        self.boot(0)
+        self.await_attempt(2)
+        self.assertNotIn("restart 1", self.said())
+        self.finish(lost=[0])
+
+    def test_a_second_sigterm_kills_only_that_machine(self):
+        self.begin(2, 1, "--grace", 600, "--silence-limit", 600)
+        ranks = [pid for pid, name in self.processes_on(1).items() if name == "stoppable"]
+        processes.send_signal(ranks, signal.SIGSTOP)  # so that they cannot end by themselves
+        self.jobs[1].process.terminate()
+        wait_until(lambda: processes.status(ranks[0])["ShdPnd"].endswith("4000"), "the first")
+        time.sleep(1)  # or the two would count as one
+        self.jobs[1].process.terminate()
+        self.await_attempt(2)
+        self.finish(lost=[1])
 
     def test_a_stop_on_a_machine_that_is_cut_off_is_not_confirmed(self):
         self.begin(3, 1)

@@ -43,6 +43,23 @@ struct QuietPort : Controller::Port {
   std::string host_of(KeeperId) const override { return {}; }
 };
 
+// Under --join, the keepers give up 3 s later.
+TEST(Controller, SeatsASpareAsSoonAsAMachineHasMissedTheStart) {
+  QuietPort port;
+  const Duration timeout = std::chrono::seconds(10);
+  Controller front({.machines = 2, .spares = 1, .restarts = 1, .start_timeout = timeout}, port,
+                   Time{});
+  for (Time now{}; now <= Time{} + timeout; now += kPulseInterval) {
+    EXPECT_EQ(front.attempts(), 0);
+    for (const KeeperId keeper : {0, 2}) {
+      front.on_heard(keeper, now);
+      front.on_ready(keeper);
+    }
+    front.advance(now);
+  }
+  EXPECT_EQ(front.roster(), (std::vector{0, 2}));
+}
+
 // Of two machines and a spare, machine 1 falls silent as the job fails, at second 0. In the given
 // seconds, two of its pulses arrive at once.
 int second_of_restart(int heard_from, int heard_until) {

@@ -115,11 +115,8 @@ std::string Hosts::judge_signal() const {
 }
 
 void Hosts::note_answer(const WishAnswer& answer, const std::string& run) {
-  if (struck_.at(answer.number - 1).kind != Kind::kStop || answer != WishAnswer{answer.number} ||
-      has_granted_a_stop())
-    return;
-  stop_granted_at_ = now_;
-  stopped_run_ = run;
+  if (struck_.at(answer.number - 1).kind == Kind::kStop && answer == WishAnswer{answer.number})
+    stops_granted_at_.try_emplace(run, now_);
 }
 
 void Hosts::note_exit_code(std::int32_t code, const std::string& attempt) {
@@ -187,7 +184,7 @@ void Hosts::lose_disk(KeeperId id) {
 
 void Hosts::lose_keeper(KeeperId id, Duration length) {
   if (job_.checkpoints) job_.checkpoints->lose_desk(id);
-  if (job_.mode == Mode::kJoin && stopped_run_.empty()) stop_granted_at_ = kNever;
+  if (job_.mode == Mode::kJoin) stops_granted_at_.erase("");
   hosts_[id].back_at = now_ + length;
   hosts_[id].round = 0;
   hosts_[id].account = {};
@@ -427,9 +424,10 @@ void Hosts::do_work() {
     const bool has_saved = run_library(*attempt);
     if (attempt->stops.empty()) attempt->work_left -= kStep;
     if (!attempt->stops.empty() && has_saved) attempt->checkpoint_left -= kStep;
-    if (attempt->stops.empty() && attempt->began > stop_granted_at_ &&
-        (stopped_run_.empty() || stopped_run_ == attempt->run))
-      broken_ = "a job ran on after its stop had been granted";
+    for (const auto& [run, at] : stops_granted_at_) {
+      if (attempt->stops.empty() && attempt->began > at && (run.empty() || run == attempt->run))
+        broken_ = "a job ran on after its stop had been granted";
+    }
     if (std::exchange(attempt->is_past_init, true)) continue;
     Time& first = working_since_ == kNever ? working_since_ : resumed_at_;
     first = std::min(first, now_);

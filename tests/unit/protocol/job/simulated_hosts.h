@@ -30,7 +30,7 @@ class Hosts {
   // From the first fault until a later attempt worked.
   Duration time_lost() const { return resumed_at_ - working_since_ - job_.faults.at(0).at; }
   const std::vector<KeeperId>& last_roster() const { return attempts_.at(latest_).roster; }
-  bool has_granted_a_stop() const { return stop_granted_at_ != kNever; }
+  bool has_granted_a_stop() const { return !stops_granted_at_.empty(); }
   std::optional<std::int32_t> exit_code() const { return exit_code_; }  // the first that is known
   const std::vector<std::string>& lines() const { return lines_; }
 
@@ -164,8 +164,7 @@ class Hosts {
   const Time started_at_ = now_;
   Time first_began_{};
   Time ended_at_{};
-  Time stop_granted_at_ = kNever;
-  std::string stopped_run_;  // empty if it had yet to begin
+  std::map<std::string, Time> stops_granted_at_;  // by run, which is empty if it had yet to begin
   Time user_signalled_at_ = kNever;
   std::set<KeeperId> ever_signalled_;  // with SIGTERM
 };
