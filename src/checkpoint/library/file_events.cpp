@@ -18,7 +18,8 @@ constexpr std::uint32_t kWrites = IN_MODIFY | IN_ATTRIB | IN_MOVE_SELF | IN_DELE
 void FileEvents::watch(const Path& path, std::uint64_t key) {
   if (queue_.number() < 0)
     queue_ = os::KeptDescriptor(os::FileDescriptor(inotify_init1(IN_NONBLOCK | IN_CLOEXEC)));
-  const int watch = inotify_add_watch(queue_.get(), path.c_str(), IN_ACCESS | kWrites);
+  const int watch =
+      inotify_add_watch(queue_.get(), path.c_str(), IN_ACCESS | IN_CLOSE_WRITE | kWrites);
   if (watch >= 0) keys_.emplace(watch, key);
 }
 
@@ -60,6 +61,9 @@ bool FileEvents::catch_up() {
         if ((mask & IN_ACCESS) != 0 && !written_.contains(key->second))
           read_first_.insert(key->second);
         if ((mask & kWrites) != 0) written_.insert(key->second);
+        if ((mask & IN_MODIFY) != 0) modified_.insert(key->second);
+        if ((mask & IN_CLOSE_WRITE) != 0 && modified_.contains(key->second))
+          has_writes |= closed_.insert(key->second).second;
       }
     }
   }
@@ -70,6 +74,14 @@ void FileEvents::skip_reads() {
   const auto before = std::pair(read_, read_first_);
   catch_up();
   std::tie(read_, read_first_) = before;
+}
+
+bool FileEvents::was_only_touched(std::uint64_t key) const {
+  return !has_missed_some_ && written_.contains(key) && !modified_.contains(key);
+}
+
+bool FileEvents::is_being_written(std::uint64_t key) const {
+  return modified_.contains(key) && !closed_.contains(key);
 }
 
 bool FileEvents::may_have_been_written(std::uint64_t key) const {

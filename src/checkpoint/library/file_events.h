@@ -26,6 +26,8 @@ class FileEvents {
   bool was_read(std::uint64_t key) const { return read_.contains(key); }
   bool was_read_before_any_write(std::uint64_t key) const { return read_first_.contains(key); }
   bool may_have_been_written(std::uint64_t key) const;
+  bool was_only_touched(std::uint64_t key) const;  // or replaced
+  bool is_being_written(std::uint64_t key) const;  // and no writer has closed it since the first
 
  private:
   os::KeptDescriptor queue_;
@@ -33,6 +35,8 @@ class FileEvents {
   std::set<std::uint64_t> read_;
   std::set<std::uint64_t> read_first_;
   std::set<std::uint64_t> written_;
+  std::set<std::uint64_t> modified_;
+  std::set<std::uint64_t> closed_;
   bool has_missed_some_ = false;
 };
 

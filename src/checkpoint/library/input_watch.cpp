@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "checkpoint/library/settings.h"
@@ -51,6 +52,15 @@ std::vector<NamedFile> named_files(bool is_under_sluice_run, Duration patience) 
   return files;
 }
 
+// A write through a mapping is no event.
+bool is_mapped_for_writing(const std::string& path) {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.ends_with(" " + path) && line.find(" rw-s ") != std::string::npos) return true;
+  }
+  return false;
+}
+
 bool was_read_first(const NamedFile& file) {
   return !file.is_program && !file.is_watched_by_another &&
          (file.was_read || at_start().events.was_read_before_any_write(key_of(file.input.name)));
@@ -61,6 +71,7 @@ bool was_read_first(const NamedFile& file) {
 InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under_sluice_run,
                        NodeId machine, bool is_resuming_in_a_restart)
     : team_(team),
+      machine_(machine),
       present_(identity.launch),
       files_(named_files(is_under_sluice_run, patience_for(team.size()))) {
   present_.push_back({"the arguments", at_start().own.arguments});
@@ -80,35 +91,40 @@ InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under
 
   for (NamedFile& file : files_) file.plain_path = file.path.lexically_normal();
   const std::vector<NamedFile> all = files_;
-  const std::set<std::uint64_t> edited = agree_on_edits_since_reading();
   agree_on_outputs();  // a rank may have written before its machine's watch began
   for (const NamedFile& file : all) {
     if (outputs_.contains(key_of(file.input.name))) present_.push_back(file.input);
   }
-  share_watches(machine);
+  share_watches();
+  const std::set<std::uint64_t> edited = find_edits_since_reading();
   group_ = take_fingerprints(team, files_,
                              is_resuming_in_a_restart ? kMostInARestart : kMostBytesToRead);
   if (files_.size() <= kMostWatches) group_ = {};  // or a machine without a watch would be missed
   at_start().events.skip_reads();
+  std::string changed;
   for (const NamedFile& file : files_) {
     present_.push_back(file.input);
     // The program has read other bytes than we have, so no other run is known to have the same.
-    if (edited.contains(key_of(file.input.name)))
-      present_.back() = {file.input.name, draw_number() | 2};
+    if (!edited.contains(key_of(file.input.name))) continue;
+    present_.back() = {file.input.name, draw_number() | 2};
+    changed = file.input.name;
   }
+  if (changed = team.first_trouble(changed); !changed.empty())
+    team.say(changed +
+             " has changed since the job read it, so a rerun will need SLUICE_CHECKPOINT_RESUME");
   record_ = present_;
 }
 
-void InputWatch::share_watches(NodeId machine) {
+void InputWatch::share_watches() {
   struct Watch {
     std::uint64_t key;
     std::int64_t machine;
   };
   std::vector<Watch> own;
-  for (const std::uint64_t key : at_start().events.watched()) own.push_back({key, machine});
+  for (const std::uint64_t key : at_start().events.watched()) own.push_back({key, machine_});
   std::set<std::uint64_t> here;
   for (const Watch& each : team_.gather(own)) {
-    if (each.machine == machine) here.insert(each.key);
+    if (each.machine == machine_) here.insert(each.key);
   }
   for (const Watch& each : own) here.erase(each.key);
   for (NamedFile& file : files_)
@@ -138,23 +154,24 @@ std::vector<std::uint64_t> InputWatch::find_changed(const std::vector<NamedFile*
   return keys;
 }
 
-std::set<std::uint64_t> InputWatch::agree_on_edits_since_reading() {
-  FileEvents& events = at_start().events;
-  events.catch_up();
-  std::vector<NamedFile*> suspects;
-  for (NamedFile& file : files_) {
-    if (was_read_first(file) && events.may_have_been_written(key_of(file.input.name)))
-      suspects.push_back(&file);
+std::set<std::uint64_t> InputWatch::find_edits_since_reading() const {
+  std::set<std::uint64_t> edited;
+  for (const NamedFile& file : files_) {
+    if (!was_read_first(file)) continue;
+    const std::uint64_t key = key_of(file.input.name);
+    const auto now = states_of({file.path}, patience_for(team_.size()), 1).front();
+    if (!now) break;
+    const NamedFile::State& then = file.state.value();
+    if (now->inode != then.inode ||
+        !(now->is_same(then) || at_start().events.was_only_touched(key)))
+      edited.insert(key);
   }
-  const std::vector<std::uint64_t> all = team_.gather(find_changed(suspects));
-  std::set<std::uint64_t> edited(all.begin(), all.end());
-  for (NamedFile& file : files_) file.was_read |= edited.contains(key_of(file.input.name));
   return edited;
 }
 
-std::vector<std::uint64_t> InputWatch::find_outputs(Group group) {
-  std::vector<std::uint64_t> keys;
-  if (std::ranges::all_of(files_, &NamedFile::is_program)) return keys;
+std::vector<InputWatch::Claim> InputWatch::find_outputs(Group group) {
+  std::vector<Claim> claims;
+  if (std::ranges::all_of(files_, &NamedFile::is_program)) return claims;
   FileEvents& events = at_start().events;
   events.catch_up();
   const std::vector<std::uint64_t> watched = events.watched();
@@ -172,21 +189,54 @@ std::vector<std::uint64_t> InputWatch::find_outputs(Group group) {
             : !file.is_watched_by_another && key % group.members == group.place;
     const bool may_be_ours =
         own_writes.contains(key) || (may_have_changed_here && !was_read_first(file));
-    // Fortran opens even its inputs for both. And a write through a mapping is no event.
+    // Fortran opens even its inputs for both.
     if (mode != open.end() && mode->second == O_WRONLY) {
-      keys.push_back(key);
+      claims.push_back({key, machine_, false});
     } else if (mode != open.end() || (may_be_ours && !file.is_input)) {
       suspects.push_back(&file);
     }
   }
-  std::ranges::copy(find_changed(suspects), std::back_inserter(keys));
-  return keys;
+  const std::vector<std::uint64_t> changed = find_changed(suspects);
+  for (const NamedFile* file : suspects) {
+    const std::uint64_t key = key_of(file->input.name);
+    if (std::ranges::count(changed, key) == 0) continue;
+    const bool is_proven = own_writes.contains(key) || (open.contains(file->plain_path) &&
+                                                        is_mapped_for_writing(file->plain_path));
+    claims.push_back({key, machine_, !is_proven});
+  }
+  return claims;
+}
+
+// A rank that has a file open writes to it without closing it. An editor closes or replaces it, and
+// another host gives no event.
+bool InputWatch::can_refute(const Claim& claim) const {
+  const FileEvents& events = at_start().events;
+  if (claim.is_presumed == 0 || claim.machine != machine_ ||
+      std::ranges::count(events.watched(), claim.key) == 0 || events.is_being_written(claim.key))
+    return false;
+  return std::ranges::any_of(files_, [&](const NamedFile& file) {
+    return (file.is_input || was_read_first(file)) && key_of(file.input.name) == claim.key;
+  });
 }
 
 void InputWatch::agree_on_outputs() {
-  for (const std::uint64_t key : team_.gather(find_outputs(group_))) {
-    if (outputs_.insert(key).second) at_start().events.stop_watching(key);
-    marked_.erase(key);  // and so its mark stays
+  constexpr NodeId kRefuted = -1;
+  std::vector<Claim> claims = team_.gather(find_outputs(group_));
+  if (std::ranges::any_of(claims, &Claim::is_presumed)) {
+    at_start().events.catch_up();
+    std::vector<std::size_t> own;
+    for (std::size_t at = 0; at < claims.size(); ++at) {
+      if (can_refute(claims[at])) own.push_back(at);
+    }
+    for (const std::size_t at : team_.gather(own)) claims[at].machine = kRefuted;
+    std::erase_if(claims, [](const Claim& each) { return each.machine == kRefuted; });
+  }
+  for (const Claim& each : claims) {
+    if (outputs_.insert(each.key).second) {
+      at_start().events.stop_watching(each.key);
+      at_start().own_writes.stop_watching(each.key);
+    }
+    marked_.erase(each.key);  // and so its mark stays
   }
   std::erase_if(files_,
                 [&](const NamedFile& file) { return outputs_.contains(key_of(file.input.name)); });
@@ -203,6 +253,7 @@ void InputWatch::agree_on_inputs() {
   const std::vector<std::uint64_t> all = team_.gather(own);
   const std::set<std::uint64_t> read(all.begin(), all.end());
   for (NamedFile& file : files_) file.is_input |= read.contains(key_of(file.input.name));
+  for (const std::uint64_t key : read) at_start().own_writes.stop_watching(key);
   for (Input& each : record_) each.was_read |= read.contains(key_of(each.name));
 }
 
@@ -218,12 +269,15 @@ void InputWatch::go_on_from(Inputs recorded) {
 }
 
 const Inputs& InputWatch::record() {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   agree_on_outputs();
   if (!std::exchange(has_recorded_, true)) agree_on_inputs();
+  const bool has_marks_in_doubt = !marked_.empty();  // as of an edit that was then under way
   for (Input& each : record_) {
     if (outputs_.contains(key_of(each.name))) each.digest = Input::kOutput;
   }
+  lock.unlock();
+  if (has_marks_in_doubt) update_marks();
   return record_;
 }
 
@@ -249,8 +303,16 @@ void InputWatch::follow_events() {
 void InputWatch::update_marks() {
   const std::scoped_lock lock(mutex_);
   if (!marker_) return;
-  const std::vector<std::uint64_t> found = find_outputs(group_.place == 0 ? Group{} : group_);
-  const std::set<std::uint64_t> before = std::exchange(marked_, {found.begin(), found.end()});
+  std::set<std::uint64_t> found;
+  for (const Claim& each : find_outputs(group_.place == 0 ? Group{} : group_)) {
+    // We cannot ask the watcher here.
+    const auto is_in_doubt = [&](const NamedFile& file) {
+      return file.is_watched_by_another && file.is_input && key_of(file.input.name) == each.key;
+    };
+    if (each.is_presumed == 0 || (!can_refute(each) && std::ranges::none_of(files_, is_in_doubt)))
+      found.insert(each.key);
+  }
+  const std::set<std::uint64_t> before = std::exchange(marked_, std::move(found));
   for (const std::uint64_t key : marked_) {
     if (!before.contains(key)) marker_(key, true);
   }

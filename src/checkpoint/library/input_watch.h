@@ -39,16 +39,25 @@ class InputWatch {
   void update_marks();
 
  private:
-  void share_watches(NodeId machine);
-  std::set<std::uint64_t> agree_on_edits_since_reading();
+  // That a file is an output.
+  struct Claim {
+    std::uint64_t key;
+    NodeId machine;
+    std::int32_t is_presumed;  // from its change alone, which that machine's watcher may explain
+  };
+
+  void share_watches();
+  std::set<std::uint64_t> find_edits_since_reading() const;
   void agree_on_outputs();
   void agree_on_inputs();
   std::vector<std::uint64_t> find_changed(const std::vector<NamedFile*>& files);
   // Of the files that nobody watches, it looks at this rank's share.
-  std::vector<std::uint64_t> find_outputs(Group group);
+  std::vector<Claim> find_outputs(Group group);
+  bool can_refute(const Claim& claim) const;
   void follow_events();
 
   const Team& team_;
+  const NodeId machine_;
   Inputs present_;
   Inputs record_;
   Group group_;

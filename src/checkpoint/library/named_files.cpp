@@ -43,7 +43,7 @@ NamedFile::State state_of(const Path& path) {
   struct stat status {};
   if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return {};
   return {true, static_cast<std::uint64_t>(status.st_size), in_nanoseconds(status.st_mtim),
-          in_nanoseconds(status.st_atim)};
+          in_nanoseconds(status.st_atim), status.st_ino};
 }
 
 Path locate(const std::string& program, const Path& folder) {
@@ -130,6 +130,7 @@ std::vector<bool> choose_files_to_read(const std::vector<NamedFile>& files,
 
 // Of a long list, such as `shots/*.sgy image`, the output is most likely the odd one.
 Start::Start() : own(look_at(own_command(), "", false)), launchers(look_at_launchers_command()) {
+  if (!is_first_here()) return;
   std::map<std::pair<Path, Path>, std::map<std::string, Path>> kinds;
   std::set<std::string> names;
   for (const Command* command : {&own, &launchers}) {
@@ -145,7 +146,7 @@ Start::Start() : own(look_at(own_command(), "", false)), launchers(look_at_launc
   for (std::size_t count = 0; const auto& [rarity, file] : by_rarity) {
     if (count++ == kMostWatches) break;
     own_writes.watch(file.second, key_of(file.first));
-    if (is_first_here()) events.watch(file.second, key_of(file.first));
+    events.watch(file.second, key_of(file.first));
   }
 }
 

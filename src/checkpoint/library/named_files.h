@@ -19,6 +19,7 @@ struct NamedFile {
     std::uint64_t size = 0;
     std::int64_t date = 0;
     std::int64_t read_at = 0;
+    std::uint64_t inode = 0;
 
     bool is_same(const State& other) const {
       return exists == other.exists && size == other.size && date == other.date;
@@ -30,7 +31,7 @@ struct NamedFile {
   bool is_program = false;
   std::optional<State> state;          // none if its server has not answered
   std::string plain_path;              // as /proc would show it, if it has no links
-  bool was_read = false;               // by a wrapper, or before an early edit
+  bool was_read = false;               // by a wrapper
   bool is_input = false;               // and so no output, whatever happens to it
   bool is_watched_by_another = false;  // rank of this machine
 };
@@ -45,7 +46,8 @@ struct Start {
 
   Command own;
   Command launchers;
-  FileEvents events;  // only one rank of a machine watches
+  // Only one rank of a machine has these, since each watch slows every write.
+  FileEvents events;
   OwnWrites own_writes;
 };
 

@@ -37,6 +37,12 @@ void OwnWrites::watch(const Path& path, std::uint64_t key) {
   if (std::string handle = handle_of(path); !handle.empty()) keys_.emplace(std::move(handle), key);
 }
 
+// A mark can be removed only by its path, whose server may hang. So all go with the last.
+void OwnWrites::stop_watching(std::uint64_t key) {
+  std::erase_if(keys_, [key](const auto& each) { return each.second == key; });
+  if (keys_.empty()) queue_ = {};
+}
+
 const std::set<std::uint64_t>& OwnWrites::catch_up() {
   std::array<char, 4096> buffer{};
   for (ssize_t got = 0; (got = read(queue_.get(), buffer.data(), buffer.size())) > 0;) {

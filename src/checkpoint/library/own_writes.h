@@ -13,6 +13,7 @@ namespace sluice::checkpoint {
 class OwnWrites {
  public:
   void watch(const Path& path, std::uint64_t key);
+  void stop_watching(std::uint64_t key);
   const std::set<std::uint64_t>& catch_up();  // all keys so far
 
  private:

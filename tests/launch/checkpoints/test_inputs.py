@@ -8,12 +8,14 @@ import platform
 import re
 import shutil
 import signal
+import subprocess
 import sys
 
 import processes
 from checkpoints.rig import SAVER, SaverTest
 from harness import wait_until
 from job_test import HYDRA, SLUICE
+from open_bug import open_bug
 
 RUN = f"{SLUICE} run -n 2 --local-nodes 2"
 MPIEXEC = " ".join(HYDRA)
@@ -320,6 +322,75 @@ class Files(ShellTest):
                 self.assertEqual((run.code, len(self.steps("committed"))), (143, 1), run.err)
                 rerun = self.shell(f"{launch} ./saver one", name="survey")
                 self.assert_differs(rerun, "the file one")
+
+    def edit_through_bindfs(self, name, edit, is_early, **variables):
+        """The job sees `export` as `nfs`, with no event of an edit there, and no fanotify."""
+        self.begin_anew()
+        for each in "go", "link":
+            (self.directory / each).unlink(missing_ok=True)
+        (self.directory / "link").symlink_to("one")
+        (self.directory / "export").mkdir(exist_ok=True)
+        (self.directory / "export/one").write_text("one")
+        mount = "mkdir -p nfs; bindfs -o attr_timeout=0,entry_timeout=0 export nfs"
+        job = f"{SLUICE} run -n 2 ./saver {name}"
+        line = f"unshare -m sh -c '{mount}; {job}; code=$?; umount nfs; exit $code'"
+        variables = {"name": "survey", "READS": f"{name} start", **variables}
+        if is_early:
+            waits = {"UNTIL": "never", "EVERY": 0, "interval": 600, "WAITS_FOR": "go"}
+            run = self.start_command("sh", "-c", line, env=self.variables(**waits, **variables))
+            self.wait_for("read", 1)
+        else:
+            run = self.commit_once(line, **variables)
+        where = f"/proc/{self.ranks()[0]}/cwd"
+        subprocess.run(f"cd {where}; {edit}; touch go", shell=True, check=True)
+        self.wait_for("running", 2)
+        self.end(run, signal.SIGTERM)
+        last = self.steps("committed")[-1]
+        return self.shell(line, STEPS=last, **variables)
+
+    def test_nor_is_one_that_is_edited_elsewhere_or_while_the_job_has_it_open(self):
+        self.need_bindfs()
+        for (name, edit), is_early, is_open in itertools.product(
+            (
+                ("one", "echo other > one"),
+                ("nfs/one", "echo other > nfs/one"),
+                ("nfs/one", "echo other > export/one"),
+                ("link", "echo other > two; ln -sf two link"),
+            ),
+            (True, False),
+            (True, False),
+        ):
+            with self.subTest(edit, is_early=is_early, is_open=is_open):
+                writes = f"{name} both" if is_open else ""
+                rerun = self.edit_through_bindfs(name, edit, is_early, WRITES=writes)
+                self.assert_differs(rerun, f"the file {name}")
+
+    def test_but_a_job_resumes_after_a_touch_or_its_own_writes_in_place(self):
+        self.need_bindfs()
+        for edit, writes in ("touch nfs/one", ""), (":", "nfs/one locked"):
+            rerun = self.edit_through_bindfs("nfs/one", edit, True, WRITES=writes)
+            self.assertEqual((rerun.code, len(self.events("resumed"))), (0, 2), rerun.err)
+            self.assertNotEqual(self.steps("resumed"), [0])
+
+    @open_bug("touch-before-the-restore-refuses-every-rerun", "it was refused")
+    def test_and_after_the_same_bytes_are_written_again(self):
+        self.need_bindfs()
+        rerun = self.edit_through_bindfs("one", "printf one > one", True)
+        self.assertEqual(rerun.code, 0, "it was refused")
+
+    @open_bug("input-edited-before-the-first-commit", "it has resumed")
+    def test_nor_is_one_that_is_edited_before_it_is_read(self):
+        self.begin_anew()
+        job = {"UNTIL": "never", "EVERY": 0, "interval": 600, "READS": "one commit"}
+        env = self.variables(name="survey", **job)
+        run = self.start_command("sh", "-c", f"exec {RUN} ./saver one", env=env)
+        self.wait_for("running", 2)
+        (self.directory / "one").write_text("other")
+        run.process.terminate()
+        run.process.wait()
+        self.change("one")
+        self.shell(f"{RUN} ./saver one", name="survey", STEPS=self.steps("committed")[-1])
+        self.assertEqual(self.events("resumed"), [], "it has resumed")
 
     def test_nor_is_one_that_is_first_read_after_a_commit(self):
         self.begin_anew()
