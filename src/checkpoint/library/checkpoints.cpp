@@ -422,7 +422,7 @@ void Checkpoints::on_finalize() {
 // The launcher also knows of those signals that the program takes by sigwait().
 bool Checkpoints::may_be_stopping_early() const {
   const Desk* const desk = job_.desk;
-  return has_program_heard_a_signal() ||
+  return has_program_heard_a_signal() || variable("SLUICE_WAS_STOPPED") == "1" ||
          (desk && ((desk->sigusr1s != 0 && can_program_hear(SIGUSR1)) ||
                    (desk->sigusr2s != 0 && can_program_hear(SIGUSR2))));
 }

@@ -79,7 +79,10 @@ bool has_sentinel_had_sigterm() {
 }
 
 void dismiss_sentinel() {
-  if (has_sentinel_had_sigterm()) exit_as_stopped();
+  if (has_sentinel_had_sigterm()) {
+    exit_as_stopped();
+    setenv(pmi::kWasStoppedVariable, "1", 1);  // for the checkpoint library
+  }
   tell({pmi::kDismissal});
   delete std::exchange(line, nullptr);
 }

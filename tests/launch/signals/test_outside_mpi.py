@@ -18,12 +18,16 @@ WRITER = BUILD / "tests/late_writer"
 
 
 class OnOneHost(LaunchTest):
-    def stop_under_mpiexec(self, where, workers):
+    def checkpoints(self):
+        return {"SLUICE_CHECKPOINT_LOCAL": str(self.directory), "SLUICE_CHECKPOINT_NAME": "one"}
+
+    def stop_under_mpiexec(self, where, workers, *more):
         """It goes by the ranks' own codes, since mpiexec often drops them after a signal. Their
         wrappers stay, lest mpiexec signal a stranger that has got the id of one."""
         script = 'trap : TERM; "$@"; echo code $?; until [ -e leave ]; do sleep 0.05; done'
-        run = self.start_command(*HYDRA, "-n", 2, "sh", "-c", script, "sh", WRITER, where,
-                                 stdin=endless_input(), env={"SLUICE_REPORT": "report.json"})
+        run = self.start_command(*HYDRA, "-n", 2, "sh", "-c", script, "sh", WRITER, where, *more,
+                                 stdin=endless_input(),
+                                 env={"SLUICE_REPORT": "report.json", **self.checkpoints()})
         wait_until(lambda: len(run.lines("working")) == workers
                    and len(run.lines("code")) == 2 - workers, "the work")
         os.kill(run.pid, signal.SIGTERM)
@@ -39,6 +43,12 @@ class OnOneHost(LaunchTest):
     def test_nor_is_one_before_init(self):
         self.stop_under_mpiexec("before", 2)
         self.assertEqual(json.loads((self.directory / "report.json").read_text())["exit_code"], 143)
+
+    def test_nor_does_it_pass_for_finished(self):
+        self.stop_under_mpiexec("before", 2, "commits")
+        finished = self.start_command(SLUICE, "finished", env=self.checkpoints())
+        self.assertNotEqual(finished.code, 0, finished.err)
+        self.assertTrue(list(self.directory.glob("sluice-checkpoints-*/*/1-*/*.manifest")))
 
     def test_nor_is_one_after_which_the_program_never_calls_mpi(self):
         self.stop_under_mpiexec("instead", 2)
@@ -60,7 +70,7 @@ class OnOneHost(LaunchTest):
             self.assertNotEqual(run.code, 0, "a stopped job succeeded")
 
     def test_any_signal_after_finalize_leaves_the_checkpoint(self):
-        env = {"SLUICE_CHECKPOINT_LOCAL": str(self.directory), "SLUICE_CHECKPOINT_NAME": "one"}
+        env = self.checkpoints()
         for form in (), ("--local-nodes", 2):
             for number in signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2:
                 (self.directory / "go").unlink(missing_ok=True)
