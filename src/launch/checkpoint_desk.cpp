@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "checkpoint/store/desk.h"
+#include "launch/process/signals.h"
 #include "os/clock.h"
 #include "os/host_name.h"
 #include "os/kept_descriptor.h"
@@ -20,7 +21,7 @@ using checkpoint::Desk;
 Desk* desk = nullptr;
 bool has_only_notice = false;
 int descriptor = -1;
-Time stopped_at = kNever;
+bool is_stopped = false;
 
 }  // namespace
 
@@ -101,13 +102,12 @@ bool has_work_finished_at_desk() { return desk && desk->work == Desk::Work::kFin
 
 bool has_commit_to_share() { return desk && !desk->is_drained && desk->has_commit_to_share(); }
 
-void note_jobs_stop() { stopped_at = std::min(stopped_at, os::now()); }
+void note_jobs_stop() { is_stopped = true; }
 
 std::string share_commit_if_stopped(int exit_code, Duration grace) try {
-  if (is_code_of_a_stop(exit_code)) note_jobs_stop();
-  if (exit_code != 0 && stopped_at != kNever && os::now() < stopped_at + grace &&
+  if (exit_code != 0 && (is_stopped || is_code_of_a_stop(exit_code)) && !is_user_in_a_hurry() &&
       has_commit_to_share())
-    desk->share_commit(stopped_at + grace);
+    desk->share_commit(os::now() + grace);
   return "";
 } catch (const std::runtime_error& error) {
   return fmt::format("{} could not copy its part of checkpoint {} to the shared folder: {}",

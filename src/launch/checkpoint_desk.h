@@ -35,9 +35,8 @@ const checkpoint::Desk* checkpoint_desk();  // to read; null if there is none
 bool has_rank_had_sigterm_at_desk();
 bool has_work_finished_at_desk();  // all ranks have reached MPI_Finalize without a signal
 
-// A job may be stopped while it has no ranks that could copy its newest commit to the shared
-// folder. Its keepers then do that, within the grace since the first note. The last returns a line
-// if it fails.
+// A job may be stopped while its ranks cannot copy its newest commit to the shared folder. Its
+// keepers then do that, in a grace of their own. The last returns a line if it fails.
 bool has_commit_to_share();
 void note_jobs_stop();
 std::string share_commit_if_stopped(int exit_code, Duration grace);

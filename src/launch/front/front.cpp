@@ -118,7 +118,7 @@ Ending Front::run() {
   if (!controller_.were_ranks_interrupted() && controller_.is_over() && has_had_only_a_sigterm()) {
     ending.interrupted = false;
     put_back_the_sigterm();
-  } else if (has_had_an_interrupt() && !has_had_only_a_sigterm()) {
+  } else if (is_user_in_a_hurry()) {
     ending.interrupted = true;
   }
   FinalReport(options_, 0).write_at_the_end(final_report, ending, console_);
@@ -324,7 +324,7 @@ void Front::await_sharing(int exit_code) {
   sharers_ = controller_.keepers_in_reach_with(&Account::has_commit_to_share, os::now());
   const Time due_by = os::now() + options_.grace + kFarewellLimit;
   while (!sharers_.empty() && starter_->has_processes() && os::now() < due_by &&
-         !controller_.has_user_waited_enough(os::now()))
+         !is_user_in_a_hurry())
     turn(kNever);
 }
 

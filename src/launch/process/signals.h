@@ -50,6 +50,7 @@ int wait_for_interrupt(Duration timeout);
 bool has_had_an_interrupt();
 // Whether this process's interrupts so far are just one SIGTERM, which asks for no haste.
 bool has_had_only_a_sigterm();
+inline bool is_user_in_a_hurry() { return has_had_an_interrupt() && !has_had_only_a_sigterm(); }
 // Makes that SIGTERM pending again, and still the first, for whoever waits for interrupts next.
 void put_back_the_sigterm();
 // Whether any SIGTERM so far was relayed, and whether a SignalWatch has had one from our parent.

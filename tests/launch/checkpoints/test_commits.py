@@ -258,10 +258,10 @@ LOADS_FOR_EVER = "sh", "-c", '[ $SLUICE_ATTEMPT = 0 ] && exec "$0"; touch loadin
 
 
 class Stops(SaverTest):
-    def leave_after_a_shared_commit(self, *command):
+    def leave_after_a_shared_commit(self, *command, grace=600):
         """The next commit is not the shared folder's turn."""
         run = self.start(
-            *("-n", 4, "--local-nodes", 4, "--restarts", 1, "--spares", 1, "--grace", 600),
+            *("-n", 4, "--local-nodes", 4, "--restarts", 1, "--spares", 1, "--grace", grace),
             *command,
             env=self.variables(shared="far", UNTIL="never", EVERY=0, interval=600),
         )
@@ -288,6 +288,12 @@ class Stops(SaverTest):
             env=self.variables(shared="far", STEPS=last),
         )
         self.assert_finishes(rerun, [last], steps=last)
+
+    def test_so_is_one_whose_ranks_use_up_the_grace(self):
+        stubborn = LOADS_FOR_EVER[2].replace("touch", "trap '' TERM; touch")
+        run = self.leave_after_a_shared_commit("sh", "-c", stubborn, SAVER, grace=12)
+        wait_until((self.directory / "loading").exists, "the next attempt")
+        self.assert_last_commit_is_shared(run)
 
     def test_so_is_one_after_a_loss_however_it_is_asked_for(self):
         line = "-n", 2, "--restarts", 1, "--spares", 1, "--grace", 600, *LOADS_FOR_EVER, SAVER
