@@ -55,7 +55,7 @@ That rule let [an early edit pass](bugs/input-edited-before-the-first-commit.md)
 | A lease on the file, whose breaker shows in `/proc/locks` | It holds up the program's `open` |
 | **An input, unless fanotify says that a rank has written it** | Chosen. Where fanotify is refused, as on older kernels and in many containers, this is the first option |
 
-It costs each rank a descriptor, if the arguments name files. The first two options and the lease were only weighed.
+Each rank had such a watch at first, [which slowed every write](bugs/watches-slow-every-write-to-a-named-file.md). Now only the first of a host has. The first two options and the lease were only weighed.
 
 ## `FRESH=1` at a requeue
 

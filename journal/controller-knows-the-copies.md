@@ -45,6 +45,9 @@ The guess was that `--join` would need nothing more than a front. [Its orders ha
 | 140,000 of those again, with the mends | None fails |
 | 900,000 with a front | One drain took the only copy: a commit had been cut short, and the drain had guarded only that one. It now also guards the newest that is whole |
 | 300,000 with a front, with that mend | None fails |
+| A million under `--join`, later | Four [drains took the only copy](bugs/drain-beside-many-cuts-takes-the-only-copy.md), two [passed one over](bugs/spare-one-commit-ahead-is-passed-over.md), and two jobs [gave up](bugs/keepers-give-up-while-controllers-change.md) |
+| The same million, with those mends | 79 [run on after a stop](bugs/stop-is-forgotten-by-a-keeper-that-was-away.md). In seed 462075 spares replace three sound machines as a cut heals, and the job finishes |
+| A million with a front | None fails |
 
 It has no shared folder, no second job and no full disk, and the order of the stages follows the library by hand.
 

@@ -1,21 +1,11 @@
-# A shutdown uses up a restart if an added host replaces it
+# A shutdown used up a restart if its host was replaced at once
 
-**Found by.** An independent tester, whose account this is. Its cause comes from reading, and no fix has been tried.
+**Found by.** An independent tester of restarts.
 
-**How it shows.** A job over ssh has --restarts 1. The operator adds a host to its host file, and then shuts one of its hosts down. The restart is
-counted, and the line and the report's lost_machines name the new, sound host as the one that was shut down. So at the next such
-exchange the job has used up its restarts, and exits with 75. Seen in 3 of 3 runs, and in 2 of 20 jobs with random faults.
-With --join the restart is counted if an evicted machine's command is run again while the other ranks are still in their grace.
-Controls: each host is added 5 s after the shutdown; the command is run again 12 s later.
+**How it showed.** A host was added to the host file, and then another shut down. The restart was counted, and the report named the new host as lost. Under `--join`, so it went if an evicted command was run again within the grace.
 
-**Promise.** restarts.md, rule 2: "A planned departure uses up no restart"; rule 5: added hosts replace lost ones. reference.md:
-lost_machines tells what was lost.
+**Cause.** The successor's call wiped out what the controller knew of the leaver, before the attempt's end was judged.
 
-**Cause.** The leaving keeper counts as lost as soon as its own ranks have ended (Controller::is_lost), while the attempt waits 2 s for
-further signals, or for other ranks. SshStarter::advance gives its number to the added host at once. Controller::on_successor then
-resets that keeper's `leave`, and Front::on_successor its name, before judge_stop_requests reads them. Regrouping::on_heard
-does the same for a keeper that has been started afresh.
+**Fix.** The controller notes the loss as the successor calls, and remembers that it follows a leaver.
 
-**A fix to try.** Replace no keeper of the roster while the attempt is running, or note the loss and its leave in on_successor.
-
-**Test.** Expected to fail: `tests/reproductions/added-host-wipes-out-a-planned-departure`, in `make test-open-bugs`.
+**Test.** `a_shutdown_uses_up_no_restart_if_a_host_was_added_before` in `tests/launch/restarts/test_comings_and_goings.py`.

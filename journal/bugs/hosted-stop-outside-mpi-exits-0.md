@@ -13,6 +13,6 @@ Between the two calls it gave 143 in 24 of 24.
 **Fixed before `MPI_Init`.** We had thought that it needs a new process for each program that links MPI. But the sentinel is one: it is in the program's process group from the loading on, and blocks all signals.
 The rank looks for a pending SIGTERM there as it dismisses the sentinel, or exits without `MPI_Init`. It also tells its agent, so the report has 143.
 
-**Still open:** `mpiexec` may drop the code of a rank that is outside MPI, and only that launcher can mend this.
+**Still open:** `mpiexec` may drop the code of a rank that is outside MPI, and only that launcher can mend this. And a handler that calls `_exit(0)` before `MPI_Init` gives 0, since the library stands in for `_exit` only from that call on.
 
 **Test.** The three tests with `mpiexec` in `tests/launch/signals/test_outside_mpi.py`, which go by the ranks' own codes. Expected to fail: `test_nor_does_mpiexec_itself_exit_with_0`.

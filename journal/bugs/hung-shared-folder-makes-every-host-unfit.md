@@ -18,4 +18,7 @@ How often: 3 of 3 runs, in each trial.
 **A fix to try.** Reach the folder from a helper process, which the launcher knows that it may leave behind. Or take a rank for ended once its main thread is a
 zombie and all other threads have SIGKILL pending, since they can never run the program's code again. Old epochs' writes to the folder do no harm.
 
+**Neither was built.** A rank that is taken for ended keeps its memory and its pipes for as long as the thread hangs, so the next attempt might not fit, and no output would end. A helper that is forked or shares the rank's memory keeps
+the memory too. So the helper must be a program of its own, which does every read, write and lock in the shared folder, also those of the restore. That is a new design for `Sharing`. A keeper that [shares a stopped job's commit](stop-between-attempts-is-not-shared.md) would need it too.
+
 **Test.** Expected to fail: `tests/reproductions/hung-shared-folder-makes-every-host-unfit`, in `make test-open-bugs`.

@@ -8,6 +8,6 @@
 
 **Fix.** A file that was read before its first write stays an input, unless a rank [is known to have changed it](../checkpoint-inputs.md#who-has-written). After an edit between the reading and the restore, nobody knows what the program has read, so every rerun is refused.
 
-**What is left.** An edit still passes if the job's processes on that host have not read the file by then, or have only mapped it.
+**What is left.** An edit still passes if the job's processes on that host have not read the file by then, or have only mapped it. Nothing then tells it from an output, which must resume.
 
-**Test.** In `tests/launch/checkpoints/test_inputs.py`: `an_input_that_is_edited_on_the_jobs_host_before_its_first_commit_is_no_output`, and the two after it.
+**Test.** In `tests/launch/checkpoints/test_inputs.py`: `an_input_that_is_edited_on_the_jobs_host_before_its_first_commit_is_no_output`, and those after it. Expected to fail: `nor_is_one_that_is_edited_before_it_is_read`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only ranks copied checkpoints, and there were none then.
 
-**Fix.** The desk notes the shared folder, and the latest commit whose copy the ranks have waited for. If a stopped job has a newer one, each keeper copies its own pieces, and the front waits for them. That ends with the grace.
+**Fix.** The desk notes the shared folder, and the latest commit whose copy the ranks have waited for. If a stopped job has a newer one, each keeper copies its own pieces, and the front waits for them.
 Both holders of a piece may copy it at once, so each writes aside and renames. We did not make a drain's commit wait for the shared folder: that would slow every drain, and not help after a loss.
 
 **Test.** `a_stop_before_the_next_restore_is_shared` and the test after it, in `tests/launch/checkpoints/test_commits.py`.

@@ -6,7 +6,7 @@
 
 **Cause.** To that keeper, a job that was stopped and started again looks exactly like one whose machines have rebooted. Those who knew of the stop have exited.
 
-**Fixed for machines.** `sluice stop` succeeded once the job had ended, whoever had heard. It now exits with 1, and says why, unless each machine has heard or is known to be gone. The simulator's check is stricter too: the loss of a keeper no longer excuses a job. Only a run of keepers that are all new does, which is a rerun, and was the seed 21605 that we had blamed.
+**Fixed for machines.** `sluice stop` succeeded once the job had ended, whoever had heard. It now exits with 1, and says why, unless each machine has heard or is known to be gone. The simulator's check is stricter too: the loss of a keeper no longer excuses a job. Only a run of keepers that are all new does, which is a rerun, and was the seed 21604 that we had blamed.
 
 **Still open for spares.** It takes a new command on all hosts of the next attempt but those spares. We weighed three cures.
 
