@@ -1,13 +1,12 @@
-# An input that is written again with the same bytes before the restore has every rerun refused
+# An input that was touched or written again before the restore had every rerun refused
 
-**Found by.** An independent tester of [the fix for edited inputs](input-edited-before-the-first-commit.md).
+**Found by.** An independent tester of [the fix that caused it](input-edited-before-the-first-commit.md).
 
-**How it shows.** Between the job's reading and its restore, a script touches the input or writes the same bytes. A rerun is refused, and needs `SLUICE_CHECKPOINT_RESUME`.
+**How it showed.** Between the job's reading and its restore, a script touched the input or wrote the same bytes. Every rerun needed `SLUICE_CHECKPOINT_RESUME`.
 
-**Cause.** That fix. The digests are taken in the restore, so nobody knows which bytes the program has read.
+**Cause.** The digests are taken in the restore, so nobody knew which bytes the program had read.
 
-**Fixed** for a touch on the job's own hosts, which inotify tells from a write. In the other cases the first run now says that a rerun will need the override.
+**Fix.** A thread takes the digest of a file of up to 1 MiB as the program first reads it. A digest at the loading would be simpler. But that reading sets the time of access, so other hosts would take an old output for what a wrapper has read.
+A touch on the job's own hosts is harmless for any size, since inotify tells it from a write. After any other change to a larger file the rerun needs the override, and the first run says so.
 
-**Still open** for those. A digest at the loading would settle small files. But that reading sets the time of access, by which other hosts learn what a wrapper has read. They would take an old output for an input, and refuse far more jobs. The fix stays, since the old bug gave a wrong result.
-
-**Test.** `but_a_job_resumes_after_a_touch_or_its_own_writes_in_place` in `tests/launch/checkpoints/test_inputs.py`. Expected to fail: `and_after_the_same_bytes_are_written_again`.
+**Test.** `but_a_job_resumes_after_a_touch_or_its_own_writes_in_place` in `tests/launch/checkpoints/test_inputs.py`.

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <thread>
 
+#include "checkpoint/library/first_readings.h"
 #include "checkpoint/library/settings.h"
 #include "checkpoint/store/chore.h"
 #include "checkpoint/store/fingerprint.h"
@@ -96,6 +97,7 @@ InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under
     if (outputs_.contains(key_of(file.input.name))) present_.push_back(file.input);
   }
   share_watches();
+  std::map<std::uint64_t, std::uint64_t> first_readings = take_first_readings();
   const std::set<std::uint64_t> edited = find_edits_since_reading();
   group_ = take_fingerprints(team, files_,
                              is_resuming_in_a_restart ? kMostInARestart : kMostBytesToRead);
@@ -104,8 +106,10 @@ InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under
   std::string changed;
   for (const NamedFile& file : files_) {
     present_.push_back(file.input);
-    // The program has read other bytes than we have, so no other run is known to have the same.
-    if (!edited.contains(key_of(file.input.name))) continue;
+    // The program may have read other bytes than we have, so no other run is known to have the
+    // same.
+    const std::uint64_t key = key_of(file.input.name);
+    if (!edited.contains(key) || first_readings[key] == file.input.digest) continue;
     present_.back() = {file.input.name, draw_number() | 2};
     changed = file.input.name;
   }

@@ -8,6 +8,7 @@
 #include <numeric>
 #include <sstream>
 
+#include "checkpoint/library/first_readings.h"
 #include "checkpoint/library/identity.h"
 #include "checkpoint/library/settings.h"
 #include "checkpoint/store/chore.h"
@@ -16,7 +17,6 @@
 namespace sluice::checkpoint {
 namespace {
 
-constexpr Duration kPatienceAtStart = std::chrono::seconds(2);
 constexpr std::uint64_t kSmallFile = kMiB;  // it is always read
 
 std::vector<std::string> split(const std::string& text, char end) {
@@ -37,13 +37,6 @@ std::vector<std::string> paths_in(const std::string& word) {
 
 std::int64_t in_nanoseconds(const timespec& time) {
   return time.tv_sec % (std::int64_t{1} << 32) * 1'000'000'000 + time.tv_nsec;
-}
-
-NamedFile::State state_of(const Path& path) {
-  struct stat status {};
-  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return {};
-  return {true, static_cast<std::uint64_t>(status.st_size), in_nanoseconds(status.st_mtim),
-          in_nanoseconds(status.st_atim), status.st_ino};
 }
 
 Path locate(const std::string& program, const Path& folder) {
@@ -148,6 +141,22 @@ Start::Start() : own(look_at(own_command(), "", false)), launchers(look_at_launc
     own_writes.watch(file.second, key_of(file.first));
     events.watch(file.second, key_of(file.first));
   }
+  const std::vector<std::uint64_t> watched = events.watched();
+  std::vector<NamedFile> small;
+  for (const Command* command : {&own, &launchers}) {
+    std::ranges::copy_if(command->files, std::back_inserter(small), [&](const NamedFile& file) {
+      return file.state && file.state->size <= kSmallFile &&
+             std::ranges::count(watched, key_of(file.input.name)) != 0;
+    });
+  }
+  start_noting_first_readings(std::move(small));
+}
+
+NamedFile::State state_of(const Path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return {};
+  return {true, static_cast<std::uint64_t>(status.st_size), in_nanoseconds(status.st_mtim),
+          in_nanoseconds(status.st_atim), status.st_ino};
 }
 
 Start& at_start() {

@@ -11,6 +11,7 @@
 namespace sluice::checkpoint {
 
 inline constexpr const char* kWrapper = "the wrapper";  // the name of the launcher's first word
+inline constexpr Duration kPatienceAtStart = std::chrono::seconds(2);
 inline constexpr std::size_t kMostWatches = 64;
 
 struct NamedFile {
@@ -54,6 +55,7 @@ struct Start {
 Start& at_start();
 
 std::uint64_t key_of(const std::string& name_of_input);
+NamedFile::State state_of(const Path& path);
 // An argument may lead to a file server that hangs. Those that have not answered have no state.
 std::vector<std::optional<NamedFile::State>> states_of(const std::vector<Path>& paths,
                                                        Duration patience, int most_hangs);

@@ -323,6 +323,10 @@ class Files(ShellTest):
                 rerun = self.shell(f"{launch} ./saver one", name="survey")
                 self.assert_differs(rerun, "the file one")
 
+    def has_noted_the_reading(self):
+        threads = os.listdir(f"/proc/{self.ranks()[0]}/task")
+        return all(processes.status(each).get("Name") != "sluice-inputs" for each in threads)
+
     def edit_through_bindfs(self, name, edit, is_early, **variables):
         """The job sees `export` as `nfs`, with no event of an edit there, and no fanotify."""
         self.begin_anew()
@@ -339,6 +343,7 @@ class Files(ShellTest):
             waits = {"UNTIL": "never", "EVERY": 0, "interval": 600, "WAITS_FOR": "go"}
             run = self.start_command("sh", "-c", line, env=self.variables(**waits, **variables))
             self.wait_for("read", 1)
+            wait_until(self.has_noted_the_reading, "its digest")
         else:
             run = self.commit_once(line, **variables)
         where = f"/proc/{self.ranks()[0]}/cwd"
@@ -367,16 +372,16 @@ class Files(ShellTest):
 
     def test_but_a_job_resumes_after_a_touch_or_its_own_writes_in_place(self):
         self.need_bindfs()
-        for edit, writes in ("touch nfs/one", ""), (":", "nfs/one locked"):
+        for edit, writes in (
+            ("touch nfs/one", ""),
+            ("touch export/one", ""),
+            ("printf one > nfs/one", ""),
+            ("printf one > export/new; mv export/new export/one", ""),
+            (":", "nfs/one locked"),
+        ):
             rerun = self.edit_through_bindfs("nfs/one", edit, True, WRITES=writes)
             self.assertEqual((rerun.code, len(self.events("resumed"))), (0, 2), rerun.err)
             self.assertNotEqual(self.steps("resumed"), [0])
-
-    @open_bug("touch-before-the-restore-refuses-every-rerun", "it was refused")
-    def test_and_after_the_same_bytes_are_written_again(self):
-        self.need_bindfs()
-        rerun = self.edit_through_bindfs("one", "printf one > one", True)
-        self.assertEqual(rerun.code, 0, "it was refused")
 
     @open_bug("input-edited-before-the-first-commit", "it has resumed")
     def test_nor_is_one_that_is_edited_before_it_is_read(self):
