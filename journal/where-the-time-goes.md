@@ -211,3 +211,29 @@ The bare step plays a machine's ranks in one process, so it needs one processor 
 A star in place of the tree brought a sum alone to the bare tree's time, but a step only 5% nearer.
 
 **500 machines were not run again.** The shortcuts gained a sixth on 256. Ranks that share a core never spun, so their halos and sum should still be at 0.59 of bare sockets.
+
+## At `960cbcf4`, on 500 machines
+
+4,000 ranks ran on 500 virtual machines of one core; the first and the last had eight. More than 500 could not be had. Their network is tunnels, with round trips of 2 ms or more.
+
+**A step took 389 ms, and the slowest of 25 took 655. The limit is about 340:** 85 MB at 271 MB/s, which is the best rate seen into that machine, and 27 ms for one bare wave.
+That rate is our own, so the true limit is unknown. Bare sockets reached 141 to 150 MB/s into the other large machine, and 196 to 283 in the runs above.
+
+| Phase | Half had ended, ms | 90% | The last | Long tail | A machine's stay: typical, slowest 1% | Share of the time, up to the step's 90% | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| compute | 1 | 11 | 76 | 65 | 0.6, 5 | 0% | they left the last sum late |
+| halo | 13 | 37 | 110 | 73 | 10, 82 | 4% | they waited for those neighbours |
+| results | 13 | 38 | 373 | **335** | 0.1, 3 | 0% | more work: the busiest collector, in 20 steps of 25 |
+| sum | 389 | 399 | 464 | 65 | 377, 647 | **95%** | no machine was last more than four times |
+
+| Processor time | Computing | Sending and receiving: ranks | the agent | the kernel and tunnels | On disk | Stolen | Idle, waiting |
+|---|---|---|---|---|---|---|---|
+| mean of all machines | 0.8% | 0.9% | 2.0% | 6.7% | 0.1% | 3.5% | **86%** |
+| the collector's | 0.1% | 8.4% | 10.7% | 20.4% | 0 | 13.3% | 47% |
+
+In turn with `1a9e84fc`, the median steps were 368, 362 and 384 ms against its 349, 386 and 360. **So the plain step is near the best rate seen on this network, and is no quicker than before.** The headroom is in the steps that overflow.
+On those machines [recoveries had become slower](early-acknowledgements.md), and a receive for each of 4,000 senders past a full pool made a step of 15 to 18 s, against 1.6 in a friendly order.
+
+## After early acknowledgements and the new search
+
+**The questions,** for the finished code on 500 machines. How long do 300 recoveries take, in turn with `1a9e84fc` and bare sockets? Has the plain step lost anything? What does an unfriendly order of receives cost where a round trip takes milliseconds?
