@@ -104,3 +104,35 @@ And one counts only once its receiver has resumed as often as its sender. A rela
 The study's patch lacked the second rule, and had passed 30,000 seeds. `drain.pml` now lets a second root decide late, and finds an assertion that fails without either rule. The simulator finds the lack of the first, though only after thousands of seeds.
 
 The tests are `early_acknowledgement_test.cpp`. `time_incast --distant` lets the model offer shortcuts.
+
+## The finished code
+
+`813c03ff` and `1a9e84fc` took three turns each on another 500 machines, which stalled much less. No recovery is left out.
+
+| | Each run's median | All | Over 100 | Longest | Alert + drain + resume | Machines + links fenced | A step |
+|---|---|---|---|---|---|---|---|
+| **now** | 62, 59, 58 | **59** | **4 of 300** | 196 | 8.8 + 25.6 + 22.6 | 4.4 + 2.2 | 553, 559, 516 |
+| `1a9e84fc` | 54, 56, 54 | 54 | 3 of 176 | 136 | 6.0 + 26.0 + 21.6 | 5.3 + 1.9 | 598, 611, 586 |
+| two idle waves on bare sockets | 23 to 30 | | 0 of 480 | 73 | | | |
+
+**The target of under 4% over 100 ms is met. That of a median a tenth below 0.2.0's is missed: it is 9% above.** On the first machines it had been 66 against 72, though not in turn. `960cbcf4` did not run in this table; it had been 30% above.
+The 351 steps had 300 recoveries, and 0.2.0's 161 had 176; we did not trace why.
+
+As 1,000 nodes of one idle host of 32 cores, with the jobs of `make test-100-ms`, in three turns:
+
+| | With the tally: each run's median | Over 100 | Without it | Over 100 |
+|---|---|---|---|---|
+| incast | 19, 14, 15 | 0 of 510; at most 36 | 40, 37, 35 | 0 of 510; at most 99 |
+| storm | 46, 39, 38 | 0 of 309; at most 75 | 66, 54, 58 | **4 of 367;** at most 112 |
+
+Three of those four came in the first turn, in which the hypervisor took 1% of the time. Such a host has the tally by default, and only a patched build goes without.
+
+## What stands in the way
+
+- **The fence's 25 ms.** On the calm machines the drain took just that, in both builds, and still 4 or 5 machines were silent. A shorter wait would fence more, which is not allowed.
+- **The alert,** whose 3 ms over 0.2.0 come with shortcuts, as above. They take about 50 ms off the same step.
+- **The slowest machine's stall after the decision.** Of 24 recoveries over 100 ms on the first machines, 19 spent over 39 ms on the resume. Mostly the last machine had heard nothing on any link for that long, and no protocol reaches it.
+- **Nine processes on a core.** The idle waves are no fair floor: beside eight busy loops on each core, they took 77 and 83 ms on the first machines, and 43% were over 100. That is more than our recovery.
+  There, with one rank on each core as users have it, a recovery took 52 ms in place of 66, and with ranks at nice 19 it took 56. Ranks keep their priority, since that would only help machines with too few cores.
+
+The two sets of machines cost 332 core-hours.

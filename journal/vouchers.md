@@ -27,7 +27,7 @@ The last machine's resume is the longest stall that happens to follow the decisi
 Today a sender learns from an acknowledgement that its link is empty, and reports again. That needs it awake twice. With vouchers, each machine's first report also lists how many records each link has brought it, and each undrained link carries the sender's count.
 A root drops the links whose counts agree. A relay vouches only for what it had received when it confirmed, and so already answers for. The acknowledgements stay for all else, and a report that would outgrow a record goes without its vouchers.
 
-**It is not shipped.** A gain of 5 to 9 ms in this model has [once before](tally.md#two-levels) become 1 to 3 on real machines, and every leaf would send a second report up each tree.
+**It is not shipped,** and [on 500 real machines it later gained nothing](early-acknowledgements.md). A gain of 5 to 9 ms in this model has [once before](tally.md#two-levels) become 1 to 3 on real machines, and every leaf would send a second report up each tree.
 The commit "Try letting a link's receiver vouch for it in a drain" has it, behind `VOUCH=1`. It passed 2,000 seeds of the simulator; the spin model of the drain does not know it.
 
 ## Large halos

@@ -237,3 +237,22 @@ On those machines [recoveries had become slower](early-acknowledgements.md), and
 ## After early acknowledgements and the new search
 
 **The questions,** for the finished code on 500 machines. How long do 300 recoveries take, in turn with `1a9e84fc` and bare sockets? Has the plain step lost anything? What does an unfriendly order of receives cost where a round trip takes milliseconds?
+
+The same shape ran on another 500 machines, at `813c03ff`. They were the calmest so far: two idle waves took 23 to 30 ms.
+
+**A step took 304 ms, and the slowest of 25 took 410.** Bare sockets' intake was not timed here. By the 271 MB/s above and one wave the limit would be 325 ms, so this network was a little faster, and its limit is unknown.
+
+| Phase | Half had ended, ms | 90% | The last | Long tail | A machine's stay: typical, slowest 1% | Share of the time, up to the step's 90% | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| compute | 1 | 7 | 50 | 42 | 0.6, 4 | 0% | they left the last sum late |
+| halo | 10 | 24 | 74 | 49 | 9, 52 | 4% | they waited for those neighbours |
+| results | 10 | 25 | 290 | **265** | 0.1, 2 | 1% | more work: the busiest collector in 16 steps, and the second, on one core, in 9 |
+| sum | 304 | 310 | 355 | 45 | 291, 401 | **96%** | slower machines: one was last in 6 steps |
+
+| Processor time | Computing | Sending and receiving: ranks | the agent | the kernel and tunnels | On disk | Stolen | Idle, waiting |
+|---|---|---|---|---|---|---|---|
+| mean of all machines | 1.0% | 1.2% | 2.3% | 7.3% | 0 | 1.9% | **86%** |
+| the collector's | 0.1% | 11.6% | 12.2% | 23.2% | 0 | 1.3% | 52% |
+
+In turn with `960cbcf4`, the median steps were 344, 302 and 326 ms against its 310, 302 and 324, with equal digests. So two turns show no loss, and the first a tenth, which is within what runs of one build differ by.
+[The recoveries](early-acknowledgements.md#the-finished-code) took 59 ms. Of 24 orders of receives past a full pool, 22 took 0.24 to 0.69 s, and two still took 6 to 9 s.
