@@ -131,7 +131,7 @@ Three of those four came in the first turn, in which the hypervisor took 1% of t
 
 - **The fence's 25 ms.** On the calm machines the drain took just that, in both builds, and still 4 or 5 machines were silent. A shorter wait would fence more, which is not allowed.
 - **The alert,** whose 3 ms over 0.2.0 come with shortcuts, as above. They take about 50 ms off the same step.
-- **The slowest machine's stall after the decision.** Of 24 recoveries over 100 ms on the first machines, 19 spent over 39 ms on the resume. Mostly the last machine had heard nothing on any link for that long, and no protocol reaches it.
+- **The slowest machine's stall after the decision.** Of 24 recoveries over 100 ms on the first machines, 20 spent over 39 ms on the resume. In 18 the last machine had heard nothing on any link for that long, and no protocol reaches it.
 - **Nine processes on a core.** The idle waves are no fair floor: beside eight busy loops on each core, they took 77 and 83 ms on the first machines, and 43% were over 100. That is more than our recovery.
   There, with one rank on each core as users have it, a recovery took 52 ms in place of 66, and with ranks at nice 19 it took 56. Ranks keep their priority, since that would only help machines with too few cores.
 

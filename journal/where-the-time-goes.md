@@ -255,4 +255,4 @@ The same shape ran on another 500 machines, at `813c03ff`. They were the calmest
 | the collector's | 0.1% | 11.6% | 12.2% | 23.2% | 0 | 1.3% | 52% |
 
 In turn with `960cbcf4`, the median steps were 344, 302 and 326 ms against its 310, 302 and 324, with equal digests. So two turns show no loss, and the first a tenth, which is within what runs of one build differ by.
-[The recoveries](early-acknowledgements.md#the-finished-code) took 59 ms. Of 24 orders of receives past a full pool, 22 took 0.24 to 0.69 s, and two still took 6 to 9 s.
+[The recoveries](early-acknowledgements.md#the-finished-code) took 59 ms. Of 26 cases of receives past a full pool, 24 took 0.24 to 0.69 s, and two still took 6 to 9 s.

@@ -469,8 +469,8 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A program for Open MPI fails after it has opened `libmpi.so` by that name](bare-libmpi-breaks-open-mpi-programs.md) |  | open |
 | [A process outside the job that has a rank's output open holds up its end](borrowed-output-pipe-holds-up-the-job.md) |  | open |
 | [Some calls that only Open MPI accepts end the job](calls-that-open-mpi-accepts-end-the-job.md) |  | open |
-| [After an overflow, cancelling many sends takes quadratic time](cancels-walk-the-backlog.md) |  | open |
-| [Receives from any source with ever new tags take quadratic time](changing-wildcards-walk-the-pool.md) |  | open |
+| [After an overflow, cancelling many sends takes quadratic time](cancels-walk-the-backlog.md) |  | fixed |
+| [Receives from any source with ever new tags take quadratic time](changing-wildcards-walk-the-pool.md) |  | fixed |
 | [The stack of a rank in a container can name the host's functions](contained-rank-gets-another-files-stack.md) |  | open |
 | [With libfabric's `tcp`, one flipped bit can crash a rank](damaged-bit-crashes-a-libfabric-rank.md) |  | open |
 | [With several cards, one flipped bit can crash a rank](damaged-turn-mark-ends-the-job.md) |  | open |
@@ -485,7 +485,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [In a hidden partition, the run after a node's reboot never starts](hidden-partition-hangs-the-next-run.md) |  | open |
 | [Under `mpiexec`, a job that is stopped outside MPI can exit with 0](hosted-stop-outside-mpi-exits-0.md) |  | open |
 | [If a shared folder on FUSE hangs, no rank can end, so the job neither exits nor restarts](hung-shared-folder-makes-every-host-unfit.md) |  | open |
-| [An input that is edited on one of the job's machines before its first commit passes for its output](input-edited-before-the-first-commit.md) |  | fixed |
+| [An input that is edited on one of the job's machines before its first commit passes for its output](input-edited-before-the-first-commit.md) |  | open |
 | [With `sbatch --gpus`, a run on fewer nodes than the job's is refused](job-wide-gpus-refuse-a-smaller-step.md) |  | open |
 | [Machine 0 that is back at a new address spoils a finished job's report](machine-0-back-at-a-new-address-spoils-the-report.md) |  | open |
 | [Under `--join`, a machine that is back at a new address is not found once machine 0 dies](machine-back-at-a-new-address-is-not-found.md) |  | open |
@@ -661,5 +661,13 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [`--routing relayed` did not turn shortcuts off](relayed-routing-still-takes-shortcuts.md) |  | fixed |
 | [A commit that had begun before a drain moved no copies off the leaving hosts](slow-ranks-commit-ignores-the-drains.md) |  | fixed |
 | [A host that was one commit ahead got no seat, though the commit before was whole only with it](spare-one-commit-ahead-is-passed-over.md) |  | fixed |
+| [An input that a Fortran job had left open passed for its output once it was edited](edit-of-an-open-fortran-input-passes-for-output.md) |  | fixed |
+| [A thread that a signal handler held stalled the rank's other waiting threads](held-thread-stalls-the-other-waiters.md) |  | fixed |
+| [`sluice finished` deleted the checkpoint of a job that was stopped before `MPI_Init`](hosted-stop-before-init-still-passes-for-finished.md) |  | fixed |
+| [A sweep for a lease that had run out could kill the next attempt](late-sweep-kills-the-next-attempt.md) |  | fixed |
+| [An input that was edited on another host before the restore was resumed](remote-edit-before-the-restore-is-resumed.md) |  | fixed |
+| [A stopped job shared nothing if its ranks used up the grace](stop-after-a-power-loss-is-not-shared.md) |  | fixed |
+| [An input that was touched or written again before the restore had every rerun refused](touch-before-the-restore-refuses-every-rerun.md) |  | fixed |
+| [Watches slowed every write to a file that an argument names](watches-slow-every-write-to-a-named-file.md) |  | fixed |
 
 The causes of K121 and K129 are inferred, and K120 and K123 have not been reproduced. From K103 on, the numbers are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.

@@ -4,6 +4,7 @@
 
 **How it shows.** With 4,096 computing ranks on 400 virtual machines of one core, [13 of 364 recoveries](../third-thousand.md#recoveries) took longer than P3's 100 ms, and the longest took 149.
 With halos of 1 MiB on 48 machines of 8 cores it was [1 of 256](../flight-limit.md#with-lanes-and-ample-credit). The first release had 15 of 224 on 1,000 machines, where this code has not run.
+With [early acknowledgements](../early-acknowledgements.md#the-finished-code) it is 4 of 300 on 500 machines, and none of 819 as 1,000 nodes of one idle host.
 
 **Cause, on real machines.** A recovery ends when its last machine resumes, and a shared machine or its network stalls now and then. In 11 of the 13, the last machine had heard nothing on any link for 98 to 119 ms,
 and no protocol can bring it a resume then. Two waves on bare sockets, beside busy loops on the same machines, took over 100 ms in 44% of their tries.
