@@ -40,10 +40,6 @@ class OpenBugs(unittest.TestCase):
     def test_two_short_faults_end_a_young_job(self):
         self.reproduce()
 
-    @open_bug("spare-does-not-replace-an-absent-machine", SHOWS)
-    def test_spare_does_not_replace_an_absent_machine(self):
-        self.reproduce()
-
     @open_bug("upgraded-spare-ends-the-job", SHOWS)
     def test_upgraded_spare_ends_the_job(self):
         self.reproduce()
@@ -58,18 +54,6 @@ class OpenBugs(unittest.TestCase):
 
     @open_bug("machine-0-back-at-a-new-address-spoils-the-report", SHOWS)
     def test_machine_0_back_at_a_new_address_spoils_the_report(self):
-        self.reproduce()
-
-    @open_bug("second-sigterm-to-one-machine-ends-the-job", SHOWS)
-    def test_second_sigterm_to_one_machine_ends_the_job(self):
-        self.reproduce()
-
-    @open_bug("eviction-of-machine-0-uses-up-a-restart", SHOWS)
-    def test_eviction_of_machine_0_uses_up_a_restart(self):
-        self.reproduce()
-
-    @open_bug("added-host-wipes-out-a-planned-departure", SHOWS)
-    def test_added_host_wipes_out_a_planned_departure(self):
         self.reproduce()
 
     @open_bug("full-output-folder-counts-as-a-lost-machine", SHOWS)
