@@ -23,7 +23,6 @@ constexpr Duration kCrowdingRecursWithin = 250ms;
 // So that one pause of the program's peers counts for no more than a few long waits.
 constexpr Duration kLongestSample = 4 * kLongWait;
 constexpr int kWaitsRemembered = 16;
-constexpr int kWakeUpsRemembered = 8;
 
 // A spin yields in the end, because other programs may be using the cores after all, and the
 // awaited process be queued behind this one.
@@ -42,15 +41,7 @@ Duration WaitHistory::spin_limit(Time now) const {
   if (now < abstains_until_) return kShortSpin;
   if (now >= crowded_until_ && round_trip <= kLongWaitWhenCrowded)
     return typical_wait_ < kLongWait ? kLongSpin : kShortSpin;
-  // On a busy hypervisor the sleeps themselves would keep all waits long. See
-  // journal/stolen-time.md.
-  const Duration wake_up = round_trip <= kLongWaitWhenCrowded ? typical_wake_up_ : Duration{};
-  const Duration long_wait = std::clamp(10 * wake_up, kLongWaitWhenCrowded, kLongWait);
-  return typical_wait_ < long_wait ? kLongSpinWhenCrowded : kShortSpin;
-}
-
-void WaitHistory::on_wake_up(Duration delay) {
-  typical_wake_up_ += (std::min(delay, kLongSpin) - typical_wake_up_) / kWakeUpsRemembered;
+  return typical_wait_ < kLongWaitWhenCrowded ? kLongSpinWhenCrowded : kShortSpin;
 }
 
 void WaitHistory::on_wait(Duration length) {

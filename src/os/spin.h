@@ -29,8 +29,6 @@ class WaitHistory {
   // Whether it ended in the spin or in sleep.
   void on_wait(Duration length);
   void on_yield(Time began, Time ended);
-  // From the ring of its doorbell until the thread ran again.
-  void on_wake_up(Duration delay);
   // Another thread has had the core for a time slice, in the middle of a spin.
   void on_crowded_out(Time now);
 
@@ -41,7 +39,6 @@ class WaitHistory {
 
   PreemptionWatch preemptions_;
   Duration typical_wait_{};
-  Duration typical_wake_up_{};
   Duration crowding_{};
   Time crowded_until_{};
   Duration abstention_{};  // from long spins, after the latest yield that lost a time slice

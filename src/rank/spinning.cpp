@@ -52,12 +52,8 @@ void spin_then_sleep(const Attachment& attachment, FunctionRef<bool()> has_news,
     end = spin_until(spin, binding, has_news, help, lends_core, attachment);
     binding.after_spin();
     if (end == SpinEnd::kTimeToSleep) {
-      const Time began = os::now();
       sleep();
-      const Time rung_at = attachment.board().program_bell.rung_at();
-      const Time now = os::now();
-      if (began <= rung_at && rung_at <= now) history.on_wake_up(now - rung_at);
-      binding.after_sleep(rung_at, now);
+      binding.after_sleep(attachment.board().program_bell.rung_at(), os::now());
     }
   }
   shm::show_core(attachment.board().waits_on, 0);

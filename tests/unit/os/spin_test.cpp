@@ -41,21 +41,6 @@ TEST(WaitHistory, ACrowdedCoreEndsTheSpinningInMiddlingWaitsForAWhile) {
   EXPECT_EQ(history.spin_limit(kStart + 3s), WaitHistory::kLongSpin);
 }
 
-TEST(WaitHistory, OnACrowdedCoreAThreadSleepsOnlyInWaitsThatDwarfItsWakeUps) {
-  for (const Duration wake_up : {10us, 40us, 200us, 1000us, 3000us}) {
-    for (const Duration wait : {100us, 700us, 3000us, 20'000us}) {
-      WaitHistory history;
-      lose_slices_until(history, kStart);
-      wait_often(history, wait);
-      for (int sleep = 0; sleep < 50; ++sleep) history.on_wake_up(wake_up);
-      const bool is_long = wait > 8ms || (wait > 500us && wait > 10 * wake_up);
-      EXPECT_EQ(history.spin_limit(kStart + 1s) == WaitHistory::kShortSpin, is_long);
-      history.round_trip = 1ms;
-      EXPECT_EQ(history.spin_limit(kStart + 1s) == WaitHistory::kShortSpin, wait > 500us);
-    }
-  }
-}
-
 TEST(WaitHistory, AmongDistantMachinesOnlyShortWaitsSpin) {
   WaitHistory history;
   wait_often(history, 700us);
