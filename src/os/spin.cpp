@@ -3,7 +3,6 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 #include "os/clock.h"
@@ -39,24 +38,10 @@ constexpr Duration kRecurrenceWithin = 10ms;
 }  // namespace
 
 Duration WaitHistory::spin_limit(Time now) const {
-  static const bool endless = std::getenv("TRIAL_ENDLESS");
-  static const bool longer = std::getenv("TRIAL_LONGER");
-  if (endless) return 1s;
   if (now < abstains_until_) return kShortSpin;
   if (now >= crowded_until_ && round_trip <= kLongWaitWhenCrowded)
-    return typical_wait_ < kLongWait ? (longer ? 30ms : kLongSpin) : kShortSpin;
-  static const char* const rule = std::getenv("TRIAL_WAKE");
-  const Duration wake_up = !rule || round_trip > kLongWaitWhenCrowded ? Duration{}
-                           : rule[2] == 'a'                           ? mean_wake_up_
-                                                                      : median_wake_up_;
-  const Duration long_wait = std::clamp(10 * wake_up, kLongWaitWhenCrowded, kLongWait);
-  return typical_wait_ < long_wait ? kLongSpinWhenCrowded : kShortSpin;
-}
-
-void WaitHistory::on_wake_up(Duration delay) {
-  mean_wake_up_ += (std::min(delay, kLongSpin) - mean_wake_up_) / 8;
-  median_wake_up_ = std::clamp<Duration>(
-      delay > median_wake_up_ ? median_wake_up_ * 3 / 2 : median_wake_up_ * 2 / 3, 20us, 2ms);
+    return typical_wait_ < kLongWait ? kLongSpin : kShortSpin;
+  return typical_wait_ < kLongWaitWhenCrowded ? kLongSpinWhenCrowded : kShortSpin;
 }
 
 void WaitHistory::on_wait(Duration length) {
@@ -87,8 +72,6 @@ bool Spin::see(Time now) {
   const Time before = std::exchange(last_seen_, now);
   const bool is_gap = !has_given_up_ && now - kLostSlice >= before;
   if (!history_.preemptions_.was_preempted(now) || !is_gap) return false;
-  if (!history_.preemptions_.has_waited()) return false;
-  ++trial_counts[5];
   history_.on_crowded_out(now);
   return true;
 }
@@ -97,11 +80,6 @@ bool Spin::goes_on(Time now) {
   began_ = std::min(began_, now);
   see(now);
   const Duration limit = history_.spin_limit(now);
-  if (!has_given_up_ && now - began_ > limit)
-    ++trial_counts[limit > WaitHistory::kShortSpin  ? 1
-                   : now < history_.abstains_until_ ? 2
-                   : now < history_.crowded_until_  ? 3
-                                                    : 4];
   has_given_up_ |= now - began_ > limit;
   if (has_given_up_) return false;
   if (limit > WaitHistory::kShortSpin && now - began_ >= kYieldsAfter) {

@@ -16,8 +16,6 @@
 
 namespace sluice::os {
 
-inline long trial_counts[8];
-
 class WaitHistory {
  public:
   // A packet wakes a sleeping rank by way of its agent, in 0.1 to 0.3 ms. After this spin that is a
@@ -31,7 +29,6 @@ class WaitHistory {
   // Whether it ended in the spin or in sleep.
   void on_wait(Duration length);
   void on_yield(Time began, Time ended);
-  void on_wake_up(Duration delay);
   // Another thread has had the core for a time slice, in the middle of a spin.
   void on_crowded_out(Time now);
 
@@ -42,8 +39,6 @@ class WaitHistory {
 
   PreemptionWatch preemptions_;
   Duration typical_wait_{};
-  Duration mean_wake_up_{};
-  Duration median_wake_up_ = std::chrono::microseconds(50);
   Duration crowding_{};
   Time crowded_until_{};
   Duration abstention_{};  // from long spins, after the latest yield that lost a time slice
@@ -62,10 +57,7 @@ class Spin {
   // Call it between looks that found nothing. False once it is time to sleep.
   bool goes_on(Time now);
   // For a spin that is cut short for some other reason.
-  void give_up() {
-    trial_counts[0] += !has_given_up_;
-    has_given_up_ = true;
-  }
+  void give_up() { has_given_up_ = true; }
   bool has_given_up() const { return has_given_up_; }
 
  private:

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstdlib>
 
-#include "os/spin.h"
 #include "shm/segment.h"
 
 namespace sluice {
@@ -49,7 +48,7 @@ void LooseBinding::reconsider(Time now, bool is_gap_in_spin) {
   // A spin neither computes nor sleeps, so there a preemption explains the gap.
   const std::int64_t lost = is_gap_in_spin ? std::int64_t{usage_.preemptions != earlier.preemptions}
                                            : usage_.slices_lost_since(earlier);
-  if (lost == 0 || !run_queue_.has_waited()) return;
+  if (lost == 0) return;
   crowded_until_ = now + kCrowdedFor;
   count_losses(lost, now);
 }
@@ -68,9 +67,6 @@ void LooseBinding::count_losses(std::int64_t slices, Time now) {
   }
   losses_ += slices;
   if (losses_ < kLossesToLeave || os::CpuSet::allowed_to() != own_) return;
-  static const bool endless = std::getenv("TRIAL_ENDLESS");
-  if (endless) return;
-  ++os::trial_counts[6];
   machine_.move_calling_thread_off(own_);
   // A passing crowd, as when the job starts, should not keep it away for long.
   const bool is_still_busy = now - returned_at_ < 4 * kLossesCountFor;

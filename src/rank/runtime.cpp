@@ -7,7 +7,6 @@
 #include <tuple>
 
 #include "os/resource_limits.h"
-#include "os/spin.h"
 #include "os/thread_variables.h"
 #include "pmi/client.h"
 #include "protocol/common/crypto/one_time_tags.h"
@@ -98,12 +97,6 @@ os::Thread Runtime::start_background_thread(const char* name, std::function<void
 }
 
 bool Runtime::finalize(const CallBalance& calls) {
-  if (FILE* file =
-          std::getenv("TRIAL_COUNTS") ? std::fopen(std::getenv("TRIAL_COUNTS"), "a") : nullptr) {
-    for (const long count : os::trial_counts) std::fprintf(file, "%ld ", count);
-    std::fprintf(file, "\n");
-    std::fclose(file);
-  }
   if (Call call(*this, "MPI_Finalize"); call.ok()) {
     call.endpoint().finalize();
     std::ignore =

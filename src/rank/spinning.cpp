@@ -1,7 +1,5 @@
 #include "rank/spinning.h"
 
-#include <cstdlib>
-
 #include "os/clock.h"
 #include "os/spin.h"
 #include "os/yielding.h"
@@ -16,8 +14,6 @@ enum class SpinEnd : std::uint8_t { kNews, kHasHelped, kTimeToSleep };
 bool agent_wants_core(const Attachment& attachment) {
   const std::int32_t core = sched_getcpu() + 1;
   shm::show_core(attachment.board().waits_on, core);
-  static const bool keeps = std::getenv("TRIAL_KEEP_CORE");
-  if (keeps) return false;
   const shm::Segment& segment = attachment.segment();
   return segment.has_reader_on(core) || (attachment.facts().cores == shm::CoreSupply::kForRanks &&
                                          segment.agent_may_wait_for(core));
@@ -56,12 +52,8 @@ void spin_then_sleep(const Attachment& attachment, FunctionRef<bool()> has_news,
     end = spin_until(spin, binding, has_news, help, lends_core, attachment);
     binding.after_spin();
     if (end == SpinEnd::kTimeToSleep) {
-      const Time began = os::now();
       sleep();
-      const Time rung_at = attachment.board().program_bell.rung_at();
-      const Time now = os::now();
-      if (began <= rung_at && rung_at <= now) history.on_wake_up(now - rung_at);
-      binding.after_sleep(rung_at, now);
+      binding.after_sleep(attachment.board().program_bell.rung_at(), os::now());
     }
   }
   shm::show_core(attachment.board().waits_on, 0);
