@@ -67,3 +67,25 @@ The next host was quiet, so we could only stall ranks in a signal handler, for 4
 
 **The trial gained nothing there, and may lose beside busy loops.** But these stalls lack a busy host's slow wake-ups, and never brought about the slow state. So they neither confirm the cause nor rule it out.
 The longer spin has its old objections, and on [distant machines](distant-machines.md) spinning made things worse. The next attempt needs a host that steals, and should first count why each spin ends.
+
+## With slow wake-ups too
+
+**A played hypervisor now brings the slow state about, and the trial above mostly ends it. That trial is still not in the code.** Nothing was stolen in the two sittings that had the counters, so no real host has confirmed this.
+
+A preloaded library stalls each rank for 4 ms at random, and now also delays its wake-ups. Counters tell why each spin ends. Both are in the commit "Trial: time halos, and play a busy hypervisor with its slow wake-ups".
+These are mean µs a step with faces of 16 KiB on 16 cores of an idle AMD EPYC, in runs in turn. In brackets are the sleeps of all ranks in the median run that came from taking the core for crowded.
+
+| | As it is | The run queue decides | Sleep only in waits of ten mean wake-ups | of ten median ones | Never sleep | MPICH |
+|---|---|---|---|---|---|---|
+| 16 nodes, a stall in each 100 ms, and 1 ms for each wake-up | 797, 706, 584 (371) | 553, 577, 560 (27) | 568, 523, 596 (0) | 532, 581, 565 (0) | 489, 504, 406 | 340, 356, 346 |
+| a stall in each 60 ms, and 2 ms for one wake-up in four | **2,881, 1,629, 1,482** (2,319) | 937, 903, 1,014 (226) | 914, 1,066, 889 (0) | 1,200, 2,342, 923 (1,101) | 650, 654, 687 | 544, 525, 503 |
+| no stalls, but a busy loop on each core; 4 nodes | 4,856 to 5,505 | 4,704 to 5,944 | **7,142 to 7,728** | 4,873 to 5,100 | | |
+| likewise 16 nodes, with 400 µs of work | 7,898 to 8,899 | 7,291 to 9,992 | 7,635 to 8,883 | 8,479 to 9,002 | | |
+
+- **The cause, as played:** the core is taken for crowded, one stall lifts the typical wait over 0.5 ms, and the spin falls to 20 µs. From then on the wake-ups keep the waits that long. The worst run's median step was 2,272 µs, against the usual 250.
+- **Lending the core to the agent is not it.** Those sleeps were as many in every variant that lends. On a quiet Xeon, an inner rank had all but two of its sleeps in the first 100 of 4,200 steps.
+- **Timing the wake-ups was our guess, and is a trade.** The mean cures the state, and loses two fifths beside busy loops, where wake-ups are slow too. The median loses nothing, and misses a host that is only sometimes slow.
+- **Asking the run queue gains up to two thirds, and loses nothing beside the loops.** So the loss that we had feared above did not repeat.
+
+**What stands in the way.** That rule opens a file of `/proc` on the program's thread, after any gap. Some tests list a rank's descriptors, and would then fail by chance; there was no time to mend them all and run the whole suite.
+The watchdog has a table of descriptors of its own, and could read the file instead. The rule and its unit test are in the commit "Take a gap for crowding only if the thread has waited in the run queue", which is not on the main line.
