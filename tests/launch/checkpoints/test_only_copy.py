@@ -4,7 +4,7 @@
 
 import random
 import signal
-import time
+import struct
 from pathlib import Path
 
 import network
@@ -16,6 +16,12 @@ from job_test import SLUICE
 
 # Each host has a disk of its own, and the program loads until the test lets it restore.
 LOADS = ("sh", "-c", f"until [ -e loaded ]; do sleep 0.05; done; exec {SAVER}")
+
+
+def has_notice(rank):
+    """On its desk, a deadline of never is followed by is_leaving."""
+    desk = Path(f"/proc/{rank}/fd/{processes.environment(rank)['SLUICE_DESK']}")
+    return struct.pack("q?", 2**63 - 1, True) in desk.read_bytes()
 
 
 class Table(SaverTest):
@@ -82,7 +88,8 @@ class Table(SaverTest):
         self.assert_succeeds(self.drain(0, 2))
         drains = [self.drain(host, 2) for host in (1, 3)]
         wait_until(lambda: all(each.out for each in drains), "them to wait")
-        time.sleep(1)  # their hosts get the notices by another way than these answers
+        ranks = self.ranks()  # their hosts get the notices by another way than these answers
+        wait_until(lambda: has_notice(ranks[1]) and has_notice(ranks[3]), "the notices")
         processes.send_signal([slow], signal.SIGCONT)
         self.assert_succeeds(*drains)  # with no restore
         (self.directory / "loaded").touch()
