@@ -9,12 +9,13 @@
 
 namespace sluice::launch {
 
+// A job counts as signaling, and not as running, until all its nodes have had the signal.
 bool is_being_preempted() {
   const std::optional<int> own_job = pmi::number_in("SLURM_JOB_ID");
   if (!own_job) return false;
   std::istringstream lines(
       output_of(std::string(kWithoutSqueueFilters) +
-                "SLURM_TIME_FORMAT=%s timeout -s KILL 5 squeue -h -a -t running -j "
+                "SLURM_TIME_FORMAT=%s timeout -s KILL 5 squeue -h -a -t running,signaling -j "
                 "\"$SLURM_JOB_ID\" -O JobID,StartTime,PreemptTime 2> /dev/null"));
   for (std::string line; std::getline(lines, line);) {  // one for each job of an array
     std::int64_t job = 0;

@@ -4,7 +4,9 @@
 import contextlib
 import os
 import re
+import signal
 import time
+from pathlib import Path
 from unittest import mock
 
 import network
@@ -54,6 +56,15 @@ class Cluster(slurm.SlurmTest, LastCommitTest):
         )
         self.assert_succeeds(run)
         return run.out.strip()
+
+    def is_listening(self):
+        with contextlib.suppress(OSError, KeyError):
+            return any(
+                name == "sluice"
+                and "SLURM_STEP_ID" in processes.environment(pid)
+                and int(processes.status(pid)["SigBlk"], 16) != 0
+                for pid, name in self.processes().items()
+            )
 
     def end_all(self):
         self.cancel_jobs()
@@ -108,15 +119,6 @@ class Signals(Cluster):
                 wait_until(lambda: not self.processes(), "the job to end")
                 self.assert_other_machines_resume()
             self.end_all()
-
-    def is_listening(self):
-        with contextlib.suppress(OSError, KeyError):
-            return any(
-                name == "sluice"
-                and "SLURM_STEP_ID" in processes.environment(pid)
-                and int(processes.status(pid)["SigBlk"], 16) != 0
-                for pid, name in self.processes().items()
-            )
 
     def test_that_step_delays_no_other_and_ends_with_its_job(self):
         self.submit(
@@ -188,12 +190,26 @@ class Requeueing(Cluster):
         script = f"exec {SLUICE} run -n 4 --local-nodes 2 {SAVER}"
         job = self.submit(script, "-p", "spot", "--exclusive", "--requeue")
         self.wait_for("running")
-        wait_until(lambda: "sluice-signals" in network.run("squeue", "-s", "-o", "%j"), "its step")
-        time.sleep(1)  # for that step to listen
+        wait_until(self.is_listening, "its step")
         self.submit("true", "-N", 3, "--exclusive", env={"X": ""})
         wait_until(lambda: self.state_of(job) in ("PD", ""), "the job to leave its nodes")
         self.assertEqual(self.state_of(job), "PD", (self.directory / "out").read_text())
         self.end_all()
+
+    def test_it_runs_on_although_slurm_is_still_signalling_another_node(self):
+        script = f"exec {SLUICE} run -n 4 --local-nodes 2 {SAVER}"
+        job = self.submit(script, "-p", "spot", "--exclusive", "-w", "node[08-09]")
+        self.wait_for("running")
+        wait_until(self.is_listening, "its step")
+        slow = [int((Path(os.environ["SLURM_CONF"]).parent / "node09.pid").read_text())]
+        processes.send_signal(slow, signal.SIGSTOP)
+        try:
+            self.submit("true", "-N", 3, "--exclusive", env={"X": ""})
+            wait_until(lambda: self.state_of(job) != "R", "the preemption")
+            time.sleep(2)
+        finally:
+            processes.send_signal(slow, signal.SIGCONT)
+        self.assertNotIn("SIGTERM", (self.directory / "out").read_text())
 
     def test_a_cancelled_one_saves_and_is_not(self):
         job = self.submit(manuals_script(2))
