@@ -465,7 +465,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A user's `srun sluice run` fails although a spare has saved the job](users-srun-fails-after-a-restart.md) |  | no bug |
 | [The job's protection is no better than its secret](what-the-secret-rests-on.md) | K80, K81, K84 | no bug |
 | [A test that sends 9.4 MiB to a busy rank fails with small rings](wide-machine-has-less-slack.md) | K128 | no bug |
-| [A shutdown uses up a restart if an added host replaces it](added-host-wipes-out-a-planned-departure.md) |  | open |
+| [A shutdown uses up a restart if an added host replaces it](added-host-wipes-out-a-planned-departure.md) |  | fixed |
 | [A program for Open MPI fails after it has opened `libmpi.so` by that name](bare-libmpi-breaks-open-mpi-programs.md) |  | open |
 | [A process outside the job that has a rank's output open holds up its end](borrowed-output-pipe-holds-up-the-job.md) |  | open |
 | [Some calls that only Open MPI accepts end the job](calls-that-open-mpi-accepts-end-the-job.md) |  | open |
@@ -478,7 +478,7 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A dead card is often blamed on machine 0](dead-card-blames-a-sound-machine.md) |  | open |
 | [A dead path to the front's host ends the job](dead-path-to-the-first-host-ends-the-job.md) |  | open |
 | [Each message wakes every thread that waits in MPI](each-message-wakes-every-thread.md) |  | fixed |
-| [The eviction of machine 0 uses up a restart](eviction-of-machine-0-uses-up-a-restart.md) |  | open |
+| [The eviction of machine 0 uses up a restart](eviction-of-machine-0-uses-up-a-restart.md) |  | fixed |
 | [The death of the front's first card ends the job, if its cards share a subnet](fronts-dead-card-ends-the-job.md) |  | open |
 | [A full disk under `--output-filename` counts as a lost machine](full-output-folder-counts-as-a-lost-machine.md) |  | open |
 | [With `sbatch --gpus-per-task`, a node's ranks see only one GPU](gpus-per-task-leaves-a-node-one-gpu.md) |  | open |
@@ -505,9 +505,9 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A host that an added one has replaced never returns as a spare](replaced-host-never-returns.md) |  | open |
 | [With several cards, a replayed opening holds a socket for ever](replayed-opening-holds-a-socket-for-ever.md) |  | open |
 | [A card that has just recovered is not tried when the other fails](rested-card-is-not-tried-again.md) |  | open |
-| [A second SIGTERM to one machine of a `--join` ends the whole job](second-sigterm-to-one-machine-ends-the-job.md) |  | open |
+| [A second SIGTERM to one machine of a `--join` ends the whole job](second-sigterm-to-one-machine-ends-the-job.md) |  | fixed |
 | [With several cards, a rank takes more descriptors than the manual says](several-cards-take-the-programs-descriptors.md) |  | open |
-| [Under `--join`, no spare replaces a machine that never comes](spare-does-not-replace-an-absent-machine.md) |  | open |
+| [Under `--join`, no spare replaces a machine that never comes](spare-does-not-replace-an-absent-machine.md) |  | fixed |
 | [A rank that overflows its stack prints none](stack-overflow-prints-no-stack.md) |  | open |
 | [With `rp_filter=1`, only one card of a subnet is used](strict-reverse-paths-leave-one-card.md) |  | open |
 | [After `scontrol suspend`, a spare replaces a sound node](suspension-replaces-a-sound-node.md) |  | open |
@@ -669,5 +669,6 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A stopped job shared nothing if its ranks used up the grace](stop-after-a-power-loss-is-not-shared.md) |  | fixed |
 | [An input that was touched or written again before the restore had every rerun refused](touch-before-the-restore-refuses-every-rerun.md) |  | fixed |
 | [Watches slowed every write to a file that an argument names](watches-slow-every-write-to-a-named-file.md) |  | fixed |
+| [A preemption was missed while Slurm was still sending its signal](preemption-is-missed-while-slurm-signals.md) |  | fixed |
 
 The causes of K121 and K129 are inferred, and K120 and K123 have not been reproduced. From K103 on, the numbers are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.
