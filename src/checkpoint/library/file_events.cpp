@@ -11,7 +11,8 @@ namespace sluice::checkpoint {
 namespace {
 
 // A file that is replaced loses a link, which is one of its attributes.
-constexpr std::uint32_t kWrites = IN_MODIFY | IN_ATTRIB | IN_MOVE_SELF | IN_DELETE_SELF;
+constexpr std::uint32_t kRemovals = IN_MOVE_SELF | IN_DELETE_SELF;
+constexpr std::uint32_t kWrites = IN_MODIFY | IN_ATTRIB | kRemovals;
 
 }  // namespace
 
@@ -61,8 +62,8 @@ bool FileEvents::catch_up() {
         if ((mask & IN_ACCESS) != 0 && !written_.contains(key->second))
           read_first_.insert(key->second);
         if ((mask & kWrites) != 0) written_.insert(key->second);
-        if ((mask & IN_MODIFY) != 0) modified_.insert(key->second);
-        if ((mask & IN_CLOSE_WRITE) != 0 && modified_.contains(key->second))
+        if ((mask & (IN_MODIFY | kRemovals)) != 0) modified_.insert(key->second);
+        if ((mask & (IN_CLOSE_WRITE | kRemovals)) != 0 && modified_.contains(key->second))
           has_writes |= closed_.insert(key->second).second;
       }
     }

@@ -26,7 +26,7 @@ class FileEvents {
   bool was_read(std::uint64_t key) const { return read_.contains(key); }
   bool was_read_before_any_write(std::uint64_t key) const { return read_first_.contains(key); }
   bool may_have_been_written(std::uint64_t key) const;
-  bool was_only_touched(std::uint64_t key) const;  // or replaced
+  bool was_only_touched(std::uint64_t key) const;  // or replaced, while its inode lives on
   bool is_being_written(std::uint64_t key) const;  // and no writer has closed it since the first
 
  private:

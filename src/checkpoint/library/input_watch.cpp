@@ -90,7 +90,11 @@ InputWatch::InputWatch(const Team& team, const Identity& identity, bool is_under
     team.say(silent + " does not answer, and so cannot be compared with another run's");
   std::erase_if(files_, [](const NamedFile& file) { return !file.state || !file.state->exists; });
 
-  for (NamedFile& file : files_) file.plain_path = file.path.lexically_normal();
+  for (NamedFile& file : files_) {
+    std::error_code is_gone;  // and a long list would take too many calls
+    if (files_.size() <= kMostWatches) file.plain_path = canonical(file.path, is_gone);
+    if (file.plain_path.empty()) file.plain_path = file.path.lexically_normal();
+  }
   const std::vector<NamedFile> all = files_;
   agree_on_outputs();  // a rank may have written before its machine's watch began
   for (const NamedFile& file : all) {

@@ -31,7 +31,7 @@ struct NamedFile {
   Path path;
   bool is_program = false;
   std::optional<State> state;          // none if its server has not answered
-  std::string plain_path;              // as /proc would show it, if it has no links
+  std::string plain_path;              // as /proc would show it
   bool was_read = false;               // by a wrapper
   bool is_input = false;               // and so no output, whatever happens to it
   bool is_watched_by_another = false;  // rank of this machine

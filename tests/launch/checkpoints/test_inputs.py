@@ -358,6 +358,7 @@ class Files(ShellTest):
         for (name, edit), is_early, is_open in itertools.product(
             (
                 ("one", "echo other > one"),
+                ("one", "rm one; echo other > one"),
                 ("nfs/one", "echo other > nfs/one"),
                 ("nfs/one", "echo other > export/one"),
                 ("link", "echo other > two; ln -sf two link"),
@@ -382,6 +383,22 @@ class Files(ShellTest):
             rerun = self.edit_through_bindfs("nfs/one", edit, True, WRITES=writes)
             self.assertEqual((rerun.code, len(self.events("resumed"))), (0, 2), rerun.err)
             self.assertNotEqual(self.steps("resumed"), [0])
+
+    def test_and_after_its_writes_in_place_through_a_link(self):
+        self.need_bindfs()
+        (self.directory / "scratch").symlink_to("nfs")
+        rerun = self.edit_through_bindfs("scratch/one", ":", True, WRITES="scratch/one locked")
+        self.assertEqual((rerun.code, len(self.events("resumed"))), (0, 2), rerun.err)
+
+    @open_bug("slow-copy-over-an-open-input-passes-for-output", "it has resumed")
+    def test_nor_is_an_open_input_that_is_rewritten_across_a_commit(self):
+        self.begin_anew()
+        run = self.commit_once(f"{RUN} ./saver one", READS="one start", WRITES="one both")
+        with (self.directory / "one").open("wb", buffering=0) as copy:
+            copy.write(b"other")
+            self.end(run, signal.SIGTERM)
+        self.shell(f"{RUN} ./saver one", name="survey", STEPS=self.steps("committed")[-1])
+        self.assertEqual(self.events("resumed"), [], "it has resumed")
 
     @open_bug("input-edited-before-the-first-commit", "it has resumed")
     def test_nor_is_one_that_is_edited_before_it_is_read(self):
