@@ -65,4 +65,15 @@ A tester measured 60 MiB beside a pool of 64, and found that an index which got 
 Ten times the messages take at most 12 times the looks at items, which `long_queues_test.cpp` demands. It does not count the comparisons inside an index, which grow with the logarithm.
 Those and the misses of the cache make the time of a random order grow about 20 times.
 
+**The common path.** The commit and its parent ran in turn on an idle machine, five times each, with two ranks. These are the medians in nanoseconds.
+
+| | Before | After |
+|---|---|---|
+| a round trip | 663 to 955; it has two speeds | 913 to 951 |
+| a message of a stream | 215 | 213 |
+| a message to oneself through the pool, received by name | 223 | 249 |
+| the same from any source | 225 | 247 |
+
+So a message to oneself costs a tenth more there, and we have not found why. In a job of one rank on a busy machine it cost 1% more, or 2% with posted receives. Clearing the hook's flag and number in one word did not help that.
+
 **Checks.** 6,000 seeds of the simulator gave the same count of events with the limit at 0 and no steps for the bookmarks as with the usual values.

@@ -366,7 +366,7 @@ A run of CI failed because MPICH's `mpiexec` printed its "BAD TERMINATION" banne
 We guessed four times at how to force it, and got the banner in at most one run of six: stopping `mpiexec` is not enough, nor is a filter behind the rank, nor are both. The test now also holds the proxy's output open, and gets it in 8 runs of 8.
 The harness leaves exactly that banner out of every run's output, so no test of `launch/` can trip on it. All that the program or Sluice prints still counts.
 
-We then ran the tests of `launch/` and `status/` at random, the short and the new ones most often, at a load of 20 to 60: about 7,500 runs of the release build, over half with naps, and 1,000 under ASan.
+We then ran the tests of `launch/` and `status/` at random, the short and the new ones most often, at a load of 20 to 60: about 8,000 runs of the release build, over half with naps, and 1,000 under ASan.
 
 | Test | Failed | Cause | Mend |
 |---|---|---|---|
@@ -374,6 +374,7 @@ We then ran the tests of `launch/` and `status/` at random, the short and the ne
 | `a_batch_job_is_not_taken_for_the_step_that_submitted_it` | once, with naps | [a wrong guess under `hidepid`](bugs/hidden-batch-job-is-taken-for-its-own-step.md) | in the launcher; a new test forces it |
 | `another_shot_does_not_take_a_frozen_jobs_place` | 1 of 8, with naps | [a late sweep](bugs/late-sweep-kills-the-next-attempt.md) | in the launcher; a new test forces it |
 | `a_preempted_job_without_a_step_is_left_for_slurm_to_requeue` | 11 of 60 with naps | [a state of Slurm's that we had overlooked](bugs/preemption-is-missed-while-slurm-signals.md) | in the launcher; a new test forces it |
+| `a_second_sigterm_kills_only_that_machine` | 1 of 3, without naps | We infer that the SIGTERM came before the rank had acted on its SIGSTOP, and so was taken first | it waits for the stop, as does a like test of commits: 0 of 24 |
 | `nor_is_one_before_init` | once, with naps | After an abort, `mpiexec` exits before its proxy has ended the job, and the test found that proxy | every test in which `mpiexec` has failed gives its processes 5 s |
 | `a_pipe_that_is_refused_only_after_a_loss_is_still_named` | 15 of 550 with naps | Rank 0 died before its neighbour had started, so nobody held the attempt open. We first blamed the launcher's late look at the pipe, and a fix for that changed nothing | rank 0 waits for its neighbour: 0 of 200 |
 | `and_spares_a_rank_that_reads_the_terminal` | once, with naps | `salloc` starts its shell before it gives it the terminal, and a quick `bash` stops itself for good. A pause after `salloc`'s `fork` hung its twin too | the shell waits for the terminal, and both pass with that pause |
