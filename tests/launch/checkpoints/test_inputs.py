@@ -385,10 +385,14 @@ class Files(ShellTest):
             self.assertNotEqual(self.steps("resumed"), [0])
 
     def test_and_after_its_writes_in_place_through_a_link(self):
-        self.need_bindfs()
-        (self.directory / "scratch").symlink_to("nfs")
-        rerun = self.edit_through_bindfs("scratch/one", ":", True, WRITES="scratch/one locked")
-        self.assertEqual((rerun.code, len(self.events("resumed"))), (0, 2), rerun.err)
+        """The writer is not the rank that watches, which would know its own writes."""
+        self.begin_anew()
+        (self.directory / "link").symlink_to("one")
+        swapped = "MPI_LOCALRANKID=$((1 - MPI_LOCALRANKID)) exec ./saver link"
+        line = f"{SLUICE} run -n 2 sh -c '{swapped}'"
+        job = {"name": "survey", "READS": "link start", "WRITES": "link locked"}
+        self.leave(line, **job)
+        self.assert_finishes(self.shell(line, **job), [3], ranks=2)
 
     @open_bug("slow-copy-over-an-open-input-passes-for-output", "it has resumed")
     def test_nor_is_an_open_input_that_is_rewritten_across_a_commit(self):
