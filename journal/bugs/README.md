@@ -670,5 +670,8 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [An input that was touched or written again before the restore had every rerun refused](touch-before-the-restore-refuses-every-rerun.md) |  | fixed |
 | [Watches slowed every write to a file that an argument names](watches-slow-every-write-to-a-named-file.md) |  | fixed |
 | [A preemption was missed while Slurm was still sending its signal](preemption-is-missed-while-slurm-signals.md) |  | fixed |
+| [An input that the job has open passes for its output if it is rewritten across a commit](slow-copy-over-an-open-input-passes-for-output.md) |  | open |
+| [An input that was removed and made again before the restore passed for touched](input-replaced-on-its-old-inode-is-resumed.md) |  | fixed |
+| [An output that was updated in place through a link had its rerun refused](linked-output-refuses-the-rerun.md) |  | fixed |
 
 The causes of K121 and K129 are inferred, and K120 and K123 have not been reproduced. From K103 on, the numbers are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.
