@@ -338,6 +338,7 @@ class StopsOverSsh(SaverTest, ssh_hosts.SshTest):
         wait_until(lambda: len(self.stored("*/*.manifest", "far")) == 4, "the first copy")
         held = self.ranks()[3]
         os.kill(held, signal.SIGSTOP)  # so that the drain's commit comes after both
+        wait_until(lambda: processes.status(held)["State"][0] == "T", "the rank to stop")
         drain = self.start_command(SLUICE, "drain", network.address(0))
         wait_until(lambda: processes.status(held)["ShdPnd"].endswith("4000"), "the drain")
         self.assertEqual(self.start_command(SLUICE, "stop").code, 0)

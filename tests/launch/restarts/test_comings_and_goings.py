@@ -260,6 +260,8 @@ class UnderJoin(Table, ssh_hosts.HostsTest):
         self.begin(2, 1, "--grace", 600, "--silence-limit", 600)
         ranks = [pid for pid, name in self.processes_on(1).items() if name == "stoppable"]
         processes.send_signal(ranks, signal.SIGSTOP)  # so that they cannot end by themselves
+        # A rank that has yet to stop would take the SIGTERM first.
+        wait_until(lambda: all(processes.status(pid)["State"][0] == "T" for pid in ranks), "them")
         self.jobs[1].process.terminate()
         wait_until(lambda: processes.status(ranks[0])["ShdPnd"].endswith("4000"), "the first")
         time.sleep(1)  # or the two would count as one
