@@ -84,7 +84,7 @@ These are mean µs a step with faces of 16 KiB on 16 cores of an idle AMD EPYC, 
 
 - **The cause, as played:** the core is taken for crowded, one stall lifts the typical wait over 0.5 ms, and the spin falls to 20 µs. From then on the wake-ups keep the waits that long. The worst run's median step was 2,272 µs, against the usual 250.
 - **Lending the core to the agent is not it.** Those sleeps were as many in every variant that lends. On a quiet Xeon, an inner rank had all but two of its sleeps in the first 100 of 4,200 steps.
-- **Timing the wake-ups was our guess, and is a trade.** The mean cures the state, and loses two fifths beside busy loops, where wake-ups are slow too. The median loses nothing, and misses a host that is only sometimes slow.
+- **Timing the wake-ups was our guess, and is a trade.** The mean cures the state, but beside busy loops a step takes two fifths longer, probably since wake-ups are slow there too. The median loses nothing, and misses a host that is only sometimes slow.
 - **Asking the run queue gains up to two thirds, and loses nothing beside the loops.** So the loss that we had feared above did not repeat.
 
 **What stands in the way.** That rule opens a file of `/proc` on the program's thread, after any gap. Some tests list a rank's descriptors, and would then fail by chance; there was no time to mend them all and run the whole suite.
