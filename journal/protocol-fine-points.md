@@ -1,5 +1,7 @@
 # Fine points of the protocol
 
+[Asking ahead](asking-ahead.md) has since replaced the late data, the spare offer and the unused tags that are described here.
+
 This is a record of the policies, timers and rare cases in full, as they stood when lanes had just been added.
 [The protocol](../docs/protocol.md) has the main rules, and is kept up to date. Paths are under `src/protocol/`.
 

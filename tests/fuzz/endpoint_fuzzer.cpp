@@ -20,6 +20,7 @@ constexpr SearchLimits kTinySearch{.cached_patterns = 2,
                                    .patterns_per_back_tier = 1,
                                    .tag_hints = 2,
                                    .listed_tags = 2,
+                                   .listed_tags_per_kib_of_pool = 0,
                                    .listed_tags_per_sender = 1,
                                    .offer_bytes = 2048,
                                    .searches_until_guessing = 0};

@@ -6,7 +6,7 @@ add_executable(sabotaged_survey saboteur.cpp)
 target_compile_definitions(sabotaged_survey PRIVATE SPOILED_CALL=5)
 target_link_libraries(sabotaged_survey PRIVATE survey_objects bench_common)
 
-foreach(suite Imaging MainJob Micro Survey BareStep)
+foreach(suite Imaging MainJob Micro ReceiveOrders Survey BareStep)
   sluice_python_test(programs.${suite} test_programs.${suite})
 endforeach()
 sluice_python_test(programs.Series test_series PROCESSORS 8 COST ${starts_before_all})

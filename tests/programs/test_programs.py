@@ -147,6 +147,15 @@ class Micro(ProgramTest):
         self.assertGreater(figures["allgather_1m_ms"], 0)
 
 
+class ReceiveOrders(ProgramTest):
+    def test_every_order_gets_right_answers_past_a_full_pool(self):
+        for burst in ("--results 32", "--for-later 8 --uneven --bytes 40000"):
+            figures = self.figures("-n 7 --local-nodes 3 --pool 256K",
+                                   f"bench/receive_orders --turns 1 {burst}")
+            self.assertIn("round+numbered+any-source", figures)
+            self.assertGreater(figures["recoveries"], 0)
+
+
 class Survey(ProgramTest):
     def test_its_short_and_middling_rows_give_right_answers(self):
         output, _ = self.run_job("-n 6 --local-nodes 2", "bench/survey *.8 *.50000 *.24 *.30")

@@ -80,14 +80,6 @@ class OpenBugs(unittest.TestCase):
     def test_dead_card_blames_a_sound_machine(self):
         self.reproduce()
 
-    @open_bug("numbered-results-ask-every-sender", SHOWS)
-    def test_numbered_results_ask_every_sender(self):
-        self.reproduce()
-
-    @open_bug("polling-thousands-of-tags-crawls", SHOWS)
-    def test_polling_thousands_of_tags_crawls(self):
-        self.reproduce()
-
     @open_bug("damaged-turn-mark-ends-the-job", SHOWS)
     def test_damaged_turn_mark_ends_the_job(self):
         self.reproduce()

@@ -75,6 +75,7 @@ SearchLimits choose_search_limits(Random& random) {
   SearchLimits limits;
   if (for_cache.percent(60)) {
     limits.listed_tags = for_cache.spread(1, 32) - 1;
+    limits.listed_tags_per_kib_of_pool = 0;
     limits.listed_tags_per_sender = for_cache.spread(1, 8) - 1;
   }
   if (for_cache.percent(60)) limits.offer_bytes = for_cache.spread(1, 32 * kKiB);

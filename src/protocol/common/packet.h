@@ -16,7 +16,7 @@ enum class PacketKind : std::uint8_t {
   kGrantEnd,     // ends a grant: slots still needed (amount), and the oldest's slots (id) and tag
   kBacklogSize,  // the same figures, when a take or a cancel has changed the oldest
   kOffer,        // answers a query with the earliest held message that fits
-  kNoMatch,      // answers a query: nothing fits, nor has the `id` tags below or `amount` above
+  kNoMatch,      // answers a query: nothing fits
   kNewSend,      // sends were added since a kNoMatch or kListing: just one if kOneSend
   kChunk,  // the next piece of the oldest unfinished rendezvous; with kRendezvous, it ends here
   kAckRequest,  // copies are running short: acknowledge now

@@ -18,13 +18,6 @@ namespace sluice {
 
 using TagKey = std::pair<ContextId, Tag>;
 
-struct TagRange {
-  Tag least = 0;
-  Tag greatest = std::numeric_limits<Tag>::max();
-
-  bool contains(Tag tag) const { return least <= tag && tag <= greatest; }
-};
-
 // T has the methods tag_key() and name(), whose results do not change once a search has seen them.
 template <class T, ListHook<T> T::*kHook>
 class TaggedList : IntrusiveList<T, kHook> {
@@ -85,32 +78,13 @@ class TaggedList : IntrusiveList<T, kHook> {
     });
   }
 
-  // All items of a list that has some. It indexes them.
-  const auto& by_tag() {
+  // All items of a list that has some. It indexes them, or returns null if that finds no memory.
+  const typename LazyIndex<T, kHook, TagKey>::Items* by_tag() {
     SLUICE_CHECK(!empty());
-    extend(indexes().by_tag, [](const T&) { return false; });
-    return indexes_->by_tag.items();
-  }
-
-  // The run of tags around this one that no item of its context has. The key must be unused itself.
-  TagRange unused_tags_around(TagKey key) {
-    const auto [context, tag] = key;
-    TagRange unused;
-    const auto leave_out = [&](TagKey used) {
-      if (used.first != key.first) return;
-      if (used < key) unused.least = std::max(unused.least, used.second + 1);
-      if (used > key) unused.greatest = std::min(unused.greatest, used.second - 1);
-    };
-    SLUICE_CHECK(!earliest_for({.context = context, .tag = tag}));
-    if (size() <= kLongestPlainSearch) {
-      for (const T* item = front(); item; item = next(*item)) leave_out(item->tag_key());
-      return unused;
-    }
-    const auto& items = by_tag();
-    const auto above = items.lower_bound(key);
-    if (above != items.end()) leave_out(above->first.key);
-    if (above != items.begin()) leave_out(std::prev(above)->first.key);
-    return unused;
+    search_by_index(
+        &Indexes::by_tag, [](const T&) { return false; },
+        [](const auto&) -> T* { return nullptr; });
+    return indexes_ && indexes_->by_tag.last() == back() ? &indexes_->by_tag.items() : nullptr;
   }
 
  private:

@@ -25,8 +25,9 @@ struct SearchLimits {
   std::size_t patterns_per_back_tier = 32;
   // Of all channels together. See receiving/tag_hints.h.
   std::size_t tag_hints = 4096;
-  // See receiving/backlog_index.h. The first is shared, and comes on top of the second.
+  // See receiving/backlog_index.h. The first two are shared, and come on top of the third.
   std::size_t listed_tags = 65'536;
+  std::size_t listed_tags_per_kib_of_pool = 4;
   std::size_t listed_tags_per_sender = 48;
   // Beside an eighth of the pool's size. See receiving/offer_cache.h.
   std::size_t offer_bytes = 2 * kMiB;

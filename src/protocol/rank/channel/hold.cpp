@@ -151,8 +151,9 @@ void SenderHold::on_grant(const Grant& grant) {
 
 void SenderHold::on_listed(std::size_t tags) {
   SLUICE_CHECK(is_serving_query());
+  constexpr std::size_t kFewestNotices = 8;
   query_.listed_tags = 0;
-  notices_left_ = std::max<std::uint64_t>(notices_left_, tags + 1);
+  notices_left_ = std::max<std::uint64_t>(notices_left_, tags + kFewestNotices);
 }
 
 void SenderHold::end_wish(std::uint64_t bytes) {

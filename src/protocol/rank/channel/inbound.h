@@ -156,12 +156,6 @@ struct Offer {
   std::uint64_t address = 0;
 };
 
-// A held sender's answer that nothing fits. It stays true until that sender's next notice.
-struct NoMatch {
-  Pattern queried;
-  TagRange unused_tags;  // in the same context
-};
-
 // How far the search through a held sender's backlog has come.
 struct QueryCursor {
   // The sender has nothing for the posted entries up to these numbers, apart from what its tag
@@ -171,7 +165,7 @@ struct QueryCursor {
   // Set by a notice that gives no hint: the cursor goes back to the start once it has passed the
   // entries that existed then.
   std::optional<std::uint64_t> restart_at;
-  std::array<std::optional<NoMatch>, 4> nothing_fits;
+  std::array<std::optional<Pattern>, 4> nothing_fits;  // as of the sender's last notice
   TagKey last_hint;
   bool hint_was_in_vain = false;  // then the cursor has the next turn
 };

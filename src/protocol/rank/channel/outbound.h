@@ -45,7 +45,6 @@ class SendQueue {
   OutgoingMessage* oldest_unsent() const { return unsent_.front(); }
   OutgoingMessage* newest_unsent() const { return unsent_.back(); }
   OutgoingMessage* earliest_unsent(const Pattern& pattern) { return unsent_.earliest_for(pattern); }
-  TagRange unused_tags_around(TagKey key) { return unsent_.unused_tags_around(key); }
   BacklogSize backlog() const {
     if (unsent_.empty()) return {};
     return {unsent_slots_, pool_slots(*unsent_.front()), unsent_.front()->tag_key()};

@@ -12,7 +12,8 @@ constexpr TagKey kUnlisted = KeyRange{}.greatest;  // the program's lane has no 
 
 BacklogIndex::BacklogIndex(const EndpointConfig& config)
     : own_limit_(config.search.listed_tags_per_sender),
-      shared_limit_(config.search.listed_tags),
+      shared_limit_(config.search.listed_tags +
+                    config.search.listed_tags_per_kib_of_pool * (config.pool.size() / kKiB)),
       most_in_a_packet_(config.max_payload / sizeof(TagCount)),
       credit_(shared_limit_) {}
 
@@ -30,12 +31,15 @@ void BacklogIndex::on_reopened(const Channel& channel) {
   if (channel.lane != Lane::kProgram) return;
   void_listing(channel);
   senders_.erase(channel.peer);
+  if (senders_.empty()) heap_.forget();
   least_.erase({kUnlisted, channel.peer});
 }
 
-bool BacklogIndex::has_room_for(const Sender& sender, std::size_t tags) const {
+bool BacklogIndex::has_room_for(const Sender& sender, std::size_t tags) {
+  constexpr std::size_t kBytesPerTag = 80;
   const std::size_t before = sender.listing ? sender.listing->tags.size() : 0;
-  return shared_ - shared_part(before) + shared_part(tags) <= shared_limit_;
+  return shared_ - shared_part(before) + shared_part(tags) <= shared_limit_ &&
+         heap_.allows((holders_.size() - before + tags) * kBytesPerTag);
 }
 
 void BacklogIndex::replace(Sender& sender, std::optional<TagListing> listing) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/rank/channel/channels.h"
+#include "protocol/rank/channel/receiving/heap_allowance.h"
 
 namespace sluice {
 
@@ -63,7 +64,7 @@ class BacklogIndex {
 
   Sender* find(const Channel& channel);
   std::size_t shared_part(std::size_t tags) const { return tags - std::min(tags, own_limit_); }
-  bool has_room_for(const Sender& sender, std::size_t tags) const;
+  bool has_room_for(const Sender& sender, std::size_t tags);
   void replace(Sender& sender, std::optional<TagListing> listing);
   void erase(Sender& sender, std::span<const TagCount> tags);
 
@@ -73,6 +74,7 @@ class BacklogIndex {
   const std::size_t most_in_a_packet_;
   std::size_t shared_ = 0;
   std::size_t credit_;
+  HeapAllowance heap_;
   std::map<RankId, Sender> senders_;
   std::set<Entry> holders_;
   // The ends of the listings' ranges. A sender with no listing is in the first alone, at its end.

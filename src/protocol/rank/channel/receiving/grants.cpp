@@ -65,9 +65,13 @@ void Grants::on_probe_succeeded(const Pattern& pattern) {
 }
 
 void Grants::issue(Time now, IsReadAhead is_read_ahead) {
-  if (now >= passed_over_until_) {
+  constexpr Duration kLongestPause = std::chrono::milliseconds(1);
+  if (std::exchange(has_received_, false)) receiving_until_ = now + kLongestPause;
+  const bool has_stopped = receiving_until_ && now >= *receiving_until_;
+  if (has_stopped) receiving_until_.reset();
+  if (has_stopped || now >= passed_over_until_) {
     for (const RankId rank : passed_over_) line_.add(channels_.get(rank, Lane::kProgram));
-    not_to_pass_over_.merge(passed_over_);
+    if (now >= passed_over_until_) not_to_pass_over_.merge(passed_over_);
     passed_over_.clear();
   }
   if (!was_active_ && now >= overdue_at()) {
@@ -75,6 +79,7 @@ void Grants::issue(Time now, IsReadAhead is_read_ahead) {
     overdue_ += std::exchange(outstanding_, 0);
     ++round_;
   }
+  line_saw_no_need_ = false;
   serve_waiting(now, is_read_ahead);
   if (std::exchange(was_active_, false)) last_active_ = now;
 }
@@ -82,12 +87,14 @@ void Grants::issue(Time now, IsReadAhead is_read_ahead) {
 void Grants::serve_waiting(Time now, IsReadAhead is_read_ahead) {
   while (!line_.empty() && unreserved(headroom_ / 4) > 0) {
     const std::optional<GrantLine::Choice> choice = line_.choose(outstanding_ > 0);
+    line_saw_no_need_ = !choice;
     if (!choice) return;
     // Overdue grants may hold all the free slots but the headroom.
     const bool may_use_headroom = choice->reason != GrantLine::Reason::kTurn || overdue_ > 0;
     const std::uint64_t room = unreserved(may_use_headroom ? headroom_ / 4 : headroom_);
     Channel& channel = *choice->channel;
-    if (is_read_ahead(channel) && !not_to_pass_over_.contains(channel.peer)) {
+    if (is_read_ahead(channel, receiving_until_.has_value()) &&
+        !not_to_pass_over_.contains(channel.peer)) {
       SLUICE_MARK("grant: passed over a channel that is read ahead");
       if (now >= passed_over_until_) passed_over_until_ = now + kReplyTimeout;
       line_.remove(channel);
@@ -125,7 +132,6 @@ Grant Grants::share_for(const GrantLine::Choice& choice) const {
 
 void Grants::grant(Channel& channel, const Grant& granted) {
   channel.in.hold.issue_grant(granted, round_);
-  if (channel.lane == Lane::kProgram) not_to_pass_over_.erase(channel.peer);
   was_active_ = true;
   reserved_ += granted.slots;
   SLUICE_CHECK(reserved_ <= pool_.free());  // a granted message cannot be refused

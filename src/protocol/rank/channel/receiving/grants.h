@@ -25,9 +25,11 @@ class Grants {
   bool admits(ContextId context, std::uint64_t slots, bool in_episode) const;
   // Whether such messages are likely to be rejected for now.
   bool is_scarce() const;
-  // Whether the pool is so full that the grants can bring only a few messages in a round trip.
+  // Whether the grants bring only a few messages in a round trip, because the pool is full or the
+  // line sees no need for more.
   bool are_stuck() const {
-    return reserved_ < headroom_ / 2 + 1 && pool_.free() <= pool_.capacity() / 4;
+    const bool is_trickle = line_saw_no_need_ && outstanding_ > 0;
+    return reserved_ <= headroom_ / 2 && (is_trickle || pool_.free() <= pool_.capacity() / 4);
   }
   // The network could fill the pool before the machine's lending has shrunk.
   PoolPressure pressure(bool program_is_away) const;
@@ -36,20 +38,24 @@ class Grants {
   // The held channel's backlog has changed, or its grant has ended.
   void enqueue(Channel& channel);
   void on_answer(Channel& channel) {
-    if (passed_over_.contains(channel.peer) && channel.lane == Lane::kProgram) enqueue(channel);
+    if (channel.lane != Lane::kProgram) return;
+    not_to_pass_over_.erase(channel.peer);
+    if (passed_over_.contains(channel.peer)) enqueue(channel);
   }
   // Signs of what the program will receive next. A matched probe counts as a receive.
   void on_receive_started(const Pattern& pattern) {
-    if (held_channels() > 0 && lane_of(pattern.context) == Lane::kProgram)
-      line_.on_receive_started(pattern);
+    if (held_channels() == 0 || lane_of(pattern.context) != Lane::kProgram) return;
+    line_.on_receive_started(pattern);
+    has_received_ = true;
   }
   void on_probe_succeeded(const Pattern& pattern);
   // A grant would void a query's wishes, send cached data again, and keep some from being used. So
   // a channel that `is_read_ahead` is passed over until its next answer, or for a short time.
-  using IsReadAhead = FunctionRef<bool(const Channel&)>;
+  using IsReadAhead = FunctionRef<bool(const Channel&, bool program_is_receiving)>;
   void issue(Time now, IsReadAhead is_read_ahead);
   Time deadline() const {
-    return std::min(overdue_at(), passed_over_.empty() ? kNever : passed_over_until_);
+    if (passed_over_.empty()) return overdue_at();
+    return std::min({overdue_at(), passed_over_until_, receiving_until_.value_or(kNever)});
   }
 
   void on_granted_message(std::uint64_t slots);
@@ -87,9 +93,12 @@ class Grants {
   std::uint64_t completed_ = 0;
   std::uint64_t usual_slots_ = 1;  // of the larger granted messages
   GrantLine line_;
-  // Both are of the program's lane. The second are in the line, and have waited long enough.
+  bool line_saw_no_need_ = false;  // in the last issue(), although there was room
+  // Both are of the program's lane. The second have waited long enough since their last answer.
   std::set<RankId> passed_over_, not_to_pass_over_;
   Time passed_over_until_{};
+  bool has_received_ = false;            // since the last issue()
+  std::optional<Time> receiving_until_;  // nothing once the program seems to have stopped
 };
 
 }  // namespace sluice

@@ -25,6 +25,12 @@ bool OfferCache::continues_run(Channel& channel, const Offer& offer, bool is_fir
 }
 
 void OfferCache::append(Channel& channel, const Offer& offer, std::optional<ConstBytes> data) {
+  if (!heap_.allows(used_bytes_ + cost_of(data ? data->size() : 0))) {
+    limit_bytes_ = std::min(limit_bytes_, used_bytes_);
+    channel.in.search->run_is_broken_ = true;
+    if (data) counters_.bytes_resent += data->size();
+    return;
+  }
   const auto [run, is_new] = runs_.try_emplace({channel.peer, key_of(offer)}, Run{&channel});
   Entries& entries = run->second.entries;
   Entry& entry = entries.emplace_back(Entry{offer, {}});

@@ -7,6 +7,7 @@
 
 #include "protocol/common/rank_counters.h"
 #include "protocol/rank/channel/channels.h"
+#include "protocol/rank/channel/receiving/heap_allowance.h"
 
 namespace sluice {
 
@@ -32,7 +33,7 @@ class OfferCache {
   static constexpr std::size_t kOverheadBytes = 512;
 
   OfferCache(std::size_t limit_bytes, RankCounters& counters)
-      : limit_bytes_(limit_bytes), counters_(counters) {}
+      : full_limit_bytes_(limit_bytes), limit_bytes_(limit_bytes), counters_(counters) {}
 
   // For the sender's earliest message that fits the offer's pattern.
   void add_first(Channel& channel, const Offer& offer, std::optional<ConstBytes> data);
@@ -64,6 +65,12 @@ class OfferCache {
   std::uint64_t set_aside(ConstBytes data);
   std::vector<std::byte> take_back(std::uint64_t number);
 
+  // No channel is held any more.
+  void on_all_reopened() {
+    limit_bytes_ = full_limit_bytes_;
+    heap_.forget();
+  }
+
   std::size_t limit_bytes() const { return limit_bytes_; }
   std::size_t free_bytes() const { return limit_bytes_ - std::min(limit_bytes_, used_bytes_); }
 
@@ -90,7 +97,9 @@ class OfferCache {
   void drop(Runs::iterator run);
   void make_room();
 
-  const std::size_t limit_bytes_;
+  const std::size_t full_limit_bytes_;
+  std::size_t limit_bytes_;  // less while the heap is short
+  HeapAllowance heap_;
   RankCounters& counters_;
   std::size_t used_bytes_ = 0;
   std::size_t set_aside_bytes_ = 0;

@@ -215,6 +215,7 @@ void ReadAhead::fill_free_room(const Pattern& pattern) {
 // An entry for any source is wished for only once, from a sender that has listed its tag.
 void ReadAhead::wish_for_posted(Channel& channel, PostedEntry& entry) {
   constexpr std::size_t kMostInVain = 64;
+  constexpr std::size_t kMostUnlisted = 16;
   if (channel.lane != Lane::kProgram || !entry.hook.next) return;
   const TagListing* const listing = index_.listing_of(channel);
   std::map<TagKey, std::size_t> messages;
@@ -227,7 +228,8 @@ void ReadAhead::wish_for_posted(Channel& channel, PostedEntry& entry) {
     return !tags.empty() && (wished == messages.end() || tags[0].count == TagListing::kMany ||
                              wished->second < tags[0].count + tags.size() - 1);
   };
-  std::size_t left = widest_window();
+  // Without a listing, all may be in vain. This query brings one.
+  std::size_t left = listing ? widest_window() : kMostUnlisted;
   std::size_t in_vain = 0;
   for (PostedEntry* each = &entry; each && left > 0 && in_vain < kMostInVain;
        each = PostedQueue::next(*each)) {

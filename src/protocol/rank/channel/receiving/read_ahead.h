@@ -33,7 +33,7 @@ class ReadAhead {
     kHadOffer,
     kHadToWait,  // its message may be held, and no offer was at hand
   };
-  // For a receive that has been started, or a probe that has succeeded.
+  // For a receive that has been started, or a probe that has succeeded or has to wait.
   void on_receive(const Pattern& pattern, Outcome search, bool grants_are_stuck);
   void on_query(const PostedEntry& entry);
   void on_data(std::size_t bytes) { usual_bytes_ = std::max(bytes, usual_bytes_ * 15 / 16); }

@@ -263,7 +263,7 @@ void Receiver::on_packet(Channel& channel, const PacketHeader& header, ConstByte
     case PacketKind::kListing:
       return search_.on_listing(channel, header, payload);
     case PacketKind::kNoMatch:
-      search_.on_no_match(channel, header);
+      search_.on_no_match(channel);
       return grants_.on_answer(channel);
     case PacketKind::kNewSend:
       return search_.on_notice(channel, header);
@@ -492,7 +492,9 @@ bool Receiver::serve_held_channels() {
   bool answered_probe = false;
   if (!episode_.awaits_recovery()) {
     const Time now = port_.now();
-    grants_.issue(now, [&](const Channel& channel) { return search_.reads_ahead(channel); });
+    grants_.issue(now, [&](const Channel& channel, bool is_receiving) {
+      return search_.reads_ahead(channel, is_receiving);
+    });
     answered_probe = search_.advance(now);
   }
   publish_closed();

@@ -17,21 +17,9 @@ PostedEntry* earlier(PostedEntry* one, PostedEntry* other) {
   return other && (!one || other->number < one->number) ? other : one;
 }
 
-TagRange unused_tags_in(const PacketHeader& no_match, Tag queried) {
-  if (queried < 0) return {queried, queried};
-  require_of_peer(std::cmp_less_equal(no_match.id, queried) &&
-                      std::cmp_less_equal(no_match.amount, TagRange{}.greatest - queried),
-                  "answer about tags that do not exist");
-  return {queried - static_cast<Tag>(no_match.id), queried + static_cast<Tag>(no_match.amount)};
-}
-
-// Unused tags settle only probes, whose number is bounded. Each receive needs an answer of its own,
-// which allows one notice with a tag; without those, each new send would restart the whole search.
 bool nothing_fits(const QueryCursor& cursor, const PostedEntry& entry) {
-  return std::ranges::any_of(cursor.nothing_fits, [&](const std::optional<NoMatch>& answer) {
-    if (!answer || answer->queried.context != entry.pattern.context) return false;
-    return answer->queried.covers(entry.pattern) ||
-           (!entry.receive && answer->unused_tags.contains(entry.pattern.tag));
+  return std::ranges::any_of(cursor.nothing_fits, [&](const std::optional<Pattern>& queried) {
+    return queried && queried->covers(entry.pattern);
   });
 }
 
@@ -83,7 +71,10 @@ void Search::on_posted(ReceiveRequest& receive) {
 
 void Search::begin_search(const Pattern& pattern) {
   if (pattern.source == kAnySource) {  // it must wait its turn to query anyone
-    outcome_ = ReadAhead::Outcome::kHadToWait;
+    const auto stop = [](Channel&) { return false; };
+    if (!index_.visit_holders(pattern, 0, stop) || !index_.visit_unlisted(pattern, stop)) {
+      outcome_ = ReadAhead::Outcome::kHadToWait;
+    }
     return;
   }
   Channel& channel = channels_.get(pattern.source, lane_of(pattern.context));
@@ -95,22 +86,36 @@ void Search::begin_search(const Pattern& pattern) {
   to_examine_.include(channel);
 }
 
-// A probe and the receive of its message count as one, and only once that message has gone.
+// A probe and the receive of its message count as one. A probe that has to wait counts at once,
+// since the program may go on to the next without waiting. Any other counts when its message has
+// gone, and so is no longer in the way of wishes.
 void Search::note_receive(const Pattern& pattern) {
   const ReadAhead::Outcome outcome = std::exchange(outcome_, {});
   if (lane_of(pattern.context) != Lane::kProgram) return;
-  const std::optional<Probed> probed = std::exchange(probed_, std::nullopt);
+  const bool was_probed =
+      probed_ && (probed_->found ? pattern.fits(*probed_->found) : pattern == probed_->pattern);
   index_.on_receive();
-  if (probed) read_ahead_.on_receive(probed->pattern, probed->outcome, grants_.are_stuck());
-  if (probed && pattern.fits(probed->found)) return;
-  read_ahead_.on_receive(pattern, outcome, grants_.are_stuck());
+  count_last_probe();
+  if (!was_probed) read_ahead_.on_receive(pattern, outcome, grants_.are_stuck());
 }
 
-void Search::on_probe_succeeded(const Pattern& pattern, const Envelope& found) {
+void Search::count_last_probe() {
+  const std::optional<Probed> last = std::exchange(probed_, std::nullopt);
+  if (last && last->outcome != ReadAhead::Outcome::kHadToWait) {
+    read_ahead_.on_receive(last->pattern, last->outcome, grants_.are_stuck());
+  }
+}
+
+void Search::note_probe(const Pattern& pattern, const std::optional<Envelope>& found) {
   const ReadAhead::Outcome outcome = std::exchange(outcome_, {});
-  if (index_.senders() == 0 || (probed_ && pattern == probed_->pattern)) return;
-  if (probed_) read_ahead_.on_receive(probed_->pattern, probed_->outcome, grants_.are_stuck());
-  probed_ = {pattern, found, outcome};
+  const bool had_to_wait = outcome == ReadAhead::Outcome::kHadToWait;
+  if (index_.senders() == 0 || (!found && !had_to_wait)) return;
+  if (!probed_ || pattern != probed_->pattern) {
+    count_last_probe();
+    probed_ = {pattern, outcome};
+    if (had_to_wait) read_ahead_.on_receive(pattern, outcome, grants_.are_stuck());
+  }
+  probed_->found = found;
 }
 
 void Search::on_held(Channel& channel) {
@@ -130,7 +135,9 @@ void Search::on_reopened(Channel& channel) {
     probed_.reset();
     read_ahead_.stop_guessing();
   }
-  if (episode_.held().empty()) probes_.clear();
+  if (!episode_.held().empty()) return;
+  probes_.clear();
+  offers_.on_all_reopened();
 }
 
 bool Search::on_granted(Channel& channel, const PacketHeader& header) {
@@ -246,12 +253,12 @@ void Search::on_listing(Channel& channel, const PacketHeader& header, ConstBytes
   index_.on_listing(channel, listing_in(header, payload));
 }
 
-void Search::on_no_match(Channel& channel, const PacketHeader& header) {
+void Search::on_no_match(Channel& channel) {
   const std::optional<Query> asked = accept_reply(channel);
   if (!asked) return;
   QueryCursor& cursor = state_of(channel).cursor_;
   std::shift_right(cursor.nothing_fits.begin(), cursor.nothing_fits.end(), 1);
-  cursor.nothing_fits.front() = NoMatch{asked->pattern, unused_tags_in(header, asked->pattern.tag)};
+  cursor.nothing_fits.front() = asked->pattern;
   index_.on_no_match(channel, asked->pattern);
   cursor.hint_was_in_vain = hints_.drop(channel, asked->pattern);
   next_unanswered(channel);  // moves the cursor on, before a notice can wipe this answer out
@@ -287,10 +294,11 @@ bool Search::advance(Time now) {
   return std::exchange(answered_probe_, false);
 }
 
-bool Search::reads_ahead(const Channel& channel) const {
+bool Search::reads_ahead(const Channel& channel, bool program_is_receiving) const {
   const ReceiverHold& hold = channel.in.hold;
   return channel.lane == Lane::kProgram && read_ahead_.is_guessing() &&
-         ((hold.has_query() && hold.query().is_ahead) || offers_.has_any_from(channel.peer));
+         ((hold.has_query() && hold.query().is_ahead) ||
+          (program_is_receiving && offers_.has_any_from(channel.peer)));
 }
 
 bool Search::is_over(const Channel& channel) const {
@@ -643,10 +651,11 @@ std::optional<Offer> Search::probe(const Pattern& pattern, WaitMode wait_mode) {
   if (const OfferCache::Entry* cached = offer ? nullptr : offers_.earliest_for(pattern)) {
     probes_.resolve(pattern, cached->offer);
     offer = &cached->offer;
-    outcome_ = std::max(outcome_, ReadAhead::Outcome::kHadOffer);
+    outcome_ = ReadAhead::Outcome::kHadOffer;
   }
   if (!offer) {
     if (probes_.add(pattern, wait_mode)) begin_search(pattern);
+    note_probe(pattern, std::nullopt);
     return std::nullopt;
   }
   Channel& channel = channels_.get(offer->envelope.source, lane_of(pattern.context));

@@ -40,7 +40,9 @@ class Search {
       note_receive(pattern);
     }
   }
-  void on_probe_succeeded(const Pattern& pattern, const Envelope& found);
+  void on_probe_succeeded(const Pattern& pattern, const Envelope& found) {
+    note_probe(pattern, found);
+  }
   void on_held(Channel& channel);
   void on_reopened(Channel& channel);
   // False if the message has been taken already, and so is to be dropped.
@@ -53,14 +55,14 @@ class Search {
   void on_offer(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void on_preview(Channel& channel, const PacketHeader& header, ConstBytes payload);
   void on_listing(Channel& channel, const PacketHeader& header, ConstBytes payload);
-  void on_no_match(Channel& channel, const PacketHeader& header);
+  void on_no_match(Channel& channel);
   void on_notice(Channel& channel, const PacketHeader& header);
 
   // Puts the next question to each channel that needs one. True if a probe got its answer.
   bool advance(Time now);
   Time deadline() const { return data_queries_.deadline(); }
 
-  bool reads_ahead(const Channel& channel) const;
+  bool reads_ahead(const Channel& channel, bool program_is_receiving) const;
   // Whether a held sender has nothing for the receives that are posted now.
   bool is_over(const Channel& channel) const;
 
@@ -81,11 +83,13 @@ class Search {
  private:
   struct Probed {
     Pattern pattern;
-    Envelope found;
     ReadAhead::Outcome outcome{};
+    std::optional<Envelope> found{};
   };
 
   void note_receive(const Pattern& pattern);
+  void note_probe(const Pattern& pattern, const std::optional<Envelope>& found);
+  void count_last_probe();
   void begin_search(const Pattern& pattern);
   void make_wildcards_eligible();
   bool examine_only_candidates(std::uint64_t first_number);

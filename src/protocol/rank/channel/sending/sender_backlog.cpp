@@ -5,21 +5,13 @@
 namespace sluice {
 namespace {
 
-// A program may poll thousands of tags in turn, so the answer speaks for the neighbouring tags too.
-PacketHeader no_match(SendQueue& queue, const Pattern& pattern) {
-  PacketHeader header{.kind = PacketKind::kNoMatch, .urgency = Urgency::kUrgent};
-  if (pattern.tag < 0) return header;
-  const TagRange unused = queue.unused_tags_around({pattern.context, pattern.tag});
-  header.id = static_cast<std::uint32_t>(pattern.tag - unused.least);
-  header.amount = static_cast<std::uint64_t>(unused.greatest - pattern.tag);
-  return header;
-}
-
 // The tags that are nearest to this one, half of them on either side if there are enough.
-TagListing listing_around(SendQueue& queue, TagKey middle, std::size_t most) {
+std::optional<TagListing> listing_around(SendQueue& queue, TagKey middle, std::size_t most) {
   TagListing listing;
   if (!queue.oldest_unsent()) return listing;
-  const auto& messages = queue.unsent().by_tag();
+  const auto* const index = queue.unsent().by_tag();
+  if (!index) return std::nullopt;
+  const auto& messages = *index;
   auto first = messages.lower_bound(middle);
   auto end = first;
   for (std::size_t tags = 0; tags < most; ++tags) {
@@ -51,7 +43,9 @@ void visit_earliest(SendQueue& queue, const Pattern& pattern,
   if (!queue.oldest_unsent()) return;
   if (pattern.tag != kAnyTag) {
     const TagKey key{pattern.context, pattern.tag};
-    const auto& messages = queue.unsent().by_tag();
+    const auto* const index = queue.unsent().by_tag();
+    if (!index) return;
+    const auto& messages = *index;
     auto each = messages.lower_bound(key);
     while (each != messages.end() && each->first.key == key && visit(*each->second)) ++each;
     return;
@@ -184,13 +178,14 @@ bool Sender::send_offer(Channel& channel, OutgoingMessage& message, PacketHeader
 bool Sender::send_listing(Channel& channel) {
   const Query& query = channel.out.hold.query();
   if (query.listed_tags == 0) return true;
-  const TagListing listing =
+  const std::optional<TagListing> listing =
       listing_around(channel.out.queue, {query.pattern.context, query.pattern.tag},
                      std::min<std::size_t>(query.listed_tags, max_payload_ / sizeof(TagCount)));
-  const ConstBytes tags = std::as_bytes(std::span(listing.tags));
+  if (!listing) return true;
+  const ConstBytes tags = std::as_bytes(std::span(listing->tags));
   const auto fill_in = [&](Bytes payload) { std::ranges::copy(tags, payload.begin()); };
-  if (!channels_.send(channel, listing.header(), tags.size(), fill_in)) return false;
-  channel.out.hold.on_listed(listing.tags.size());
+  if (!channels_.send(channel, listing->header(), tags.size(), fill_in)) return false;
+  channel.out.hold.on_listed(listing->tags.size());
   return true;
 }
 
@@ -230,7 +225,8 @@ bool Sender::serve_query(Channel& channel) {
   if (earliest) {
     const PacketHeader offer{.kind = PacketKind::kOffer, .urgency = Urgency::kUrgent};
     if (!send_offer(channel, *earliest, offer, out.hold.query().with_data)) return false;
-  } else if (!channels_.send(channel, no_match(out.queue, out.hold.query().pattern))) {
+  } else if (!channels_.send(channel,
+                             {.kind = PacketKind::kNoMatch, .urgency = Urgency::kUrgent})) {
     return false;
   }
   out.hold.end_query(earliest != nullptr);

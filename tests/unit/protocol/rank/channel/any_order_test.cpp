@@ -19,24 +19,29 @@ struct Shape {
   int results = 0;  // from each
   std::size_t bytes = 0;
   bool has_pool_full_of_others = false;
-  bool is_copied = true;  // or else each send waits for its receive
+  bool is_copied = true;           // or else each send waits for its receive
+  bool arrives_in_rounds = false;  // so that the pool gets the first results of all senders
+  std::size_t pool_bytes = 512 * kKiB;
 };
 
 class Job {
  public:
   Job(const Shape& shape, const Order& order) : shape_(shape), order_(order) {
-    const std::size_t copies = (shape.results * (shape.bytes + 512) + kMiB) * shape.is_copied;
-    sides_.emplace_back(0, shape.senders + 1, kPoolBytes);
+    const std::size_t room_for_others = shape.has_pool_full_of_others * kMiB;
+    const std::size_t copies =
+        (shape.results * (shape.bytes + 512) + room_for_others) * shape.is_copied;
+    sides_.emplace_back(0, shape.senders + 1, shape.pool_bytes);
     for (RankId rank = 1; rank <= shape.senders; ++rank) {
       sides_.emplace_back(rank, shape.senders + 1, kSmallestPool, copies);
     }
-    const std::size_t others = shape.has_pool_full_of_others * (kPoolBytes / kOtherBytes + 1);
+    const std::size_t others = shape.has_pool_full_of_others * (shape.pool_bytes / kOtherBytes + 1);
     for (std::size_t each = 0; each < others + 2 * shape.senders * (others > 0); ++each) {
       send(1 + each % shape.senders, kOtherContext, 0, kOtherBytes);
     }
     round_trip();
-    for (RankId sender = 1; sender <= shape.senders; ++sender) {
-      for (int index = 0; index < shape.results; ++index) {
+    for (int index = 0; index < shape.results; ++index) {
+      if (shape.arrives_in_rounds) round_trip();
+      for (RankId sender = 1; sender <= shape.senders; ++sender) {
         send(sender, context_of(index), tag_of(order, {sender, index}, shape.senders), shape.bytes,
              index);
       }
@@ -66,13 +71,33 @@ class Job {
     }
   }
 
+  // Goes round all the results that are still missing, and receives those that a probe finds.
+  void poll(int probes_per_round_trip) {
+    int in_vain = 0;
+    std::vector<int> counts(shape_.senders + 1, shape_.results);
+    counts[0] = 0;
+    for (std::vector<Result> missing = results_in(order_, counts, 1); !missing.empty();) {
+      std::erase_if(missing, [&](const Result& each) {
+        const Pattern pattern{each.sender, 0, tag_of(order_, each, shape_.senders)};
+        const bool is_there = collector().probe(pattern).has_value();
+        if (is_there) {
+          receive(each);
+        } else if (++in_vain % probes_per_round_trip == 0) {
+          round_trip();
+        } else {
+          collector().pump();
+        }
+        return is_there;
+      });
+    }
+  }
+
   int queries() const { return sides_[0].queries; }
   std::uint64_t bytes_resent() { return collector().counters().bytes_resent; }
 
   int round_trips = 0;
 
  private:
-  static constexpr std::size_t kPoolBytes = 512 * kKiB;
   static constexpr std::size_t kOtherBytes = 2 * kKiB;
   static constexpr ContextId kOtherContext = 100;
   using Label = std::array<int, 2>;  // a result begins with its sender and its index
@@ -217,6 +242,61 @@ INSTANTIATE_TEST_SUITE_P(, AnyOrder,
                                            Shape{2, 1024, 8, true},
                                            Shape{32, 64, 2048, true, false},
                                            Shape{32, 64, 2048, false, false}));
+
+// The senders seem to have enough in the pool, so no grant goes ahead although there is room.
+TEST(EarlierResultsInThePool, HideNoWaitForLaterOnes) {
+  expect_no_cliff({.senders = 1000,
+                   .results = 4,
+                   .bytes = 6000,
+                   .arrives_in_rounds = true,
+                   .pool_bytes = 16 * kMiB},
+                  all_of({{"round+results-strided"}, {"tags", "communicators+any-tag"}}), {32, 2});
+}
+
+TEST(PolledTags, CostFewQueriesEvenIfTheyAreThousands) {
+  for (const std::size_t bytes : {8, 2048}) {
+    const Shape shape{2, 4000, bytes, true};
+    for (const int probes_per_round_trip : {1, 1000}) {
+      Job job(shape, bench::order_named("round+numbered"));
+      job.poll(probes_per_round_trip);
+      EXPECT_LE(job.queries(), shape.senders * shape.results / 8)
+          << bytes << " " << probes_per_round_trip;
+    }
+  }
+}
+
+TEST(UnusedPreviews, HoldUpNoGrantOnceTheProgramHasStoppedReceiving) {
+  std::vector<std::byte> data(2 * kKiB);
+  std::deque<SendRequest> sends;
+  Side collector(0, 2, 512 * kKiB);
+  Side sender(1);
+  const auto settle = [&] {
+    while (sender.pass_to(collector) || collector.pass_to(sender)) {
+    }
+  };
+  for (int each = 0; each < 400; ++each) {
+    sends.push_back({.tag = each < 300 ? 0 : 1, .data = {data.data(), data.size()}});
+    sender.endpoint.start(sends.back());
+  }
+  settle();
+  collector.endpoint.on_recovered();
+  // The rest then fits into the pool.
+  for (int each = 0; each < 220; ++each) {
+    ReceiveRequest receive{{.source = 1, .tag = each < 30 ? 1 : 0}};
+    collector.endpoint.start(receive);
+    settle();
+    ASSERT_TRUE(receive.done);
+  }
+  collector.clock += std::chrono::milliseconds(1);
+  settle();
+  EXPECT_TRUE(std::ranges::all_of(sends, &SendRequest::done));
+}
+
+// Each sender has more tags than it may list at once.
+TEST(LongBacklogs, AreListedPieceByPiece) {
+  expect_no_cliff({4, 12'000, 8, true},
+                  {"round+numbered+any-source", "round+numbered+any-source+results-down"}, {8, 1});
+}
 
 }  // namespace
 }  // namespace sluice::testing

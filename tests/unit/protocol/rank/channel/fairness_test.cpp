@@ -2,7 +2,6 @@
 // their turn.
 #include <array>
 
-#include "protocol/rank/channel/hold.h"
 #include "scripted_endpoint.h"
 
 namespace sluice::testing {
@@ -22,12 +21,9 @@ class Fairness : public ScriptedEndpoint {
     pump();
   }
 
-  // The senders answer grants at once, and queries never. A grant may wait a little for those.
+  // The senders answer grants at once, and queries never.
   void serve_grants() {
-    if (std::ranges::count(pump(), kGrant) == 0) {
-      clock += kReplyTimeout;
-      pump();
-    }
+    pump();
     for (const PacketHeader& header : std::vector(sent)) {
       if (header.kind != kGrant) continue;
       const auto slots = static_cast<std::uint32_t>(SlotArena::slots_for(kLarge));

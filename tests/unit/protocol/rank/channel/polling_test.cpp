@@ -1,6 +1,7 @@
 // A program that polls far more patterns past a full pool than its endpoint searches for at once.
 #include <functional>
 
+#include "protocol/rank/channel/listing.h"
 #include "scripted_endpoint.h"
 
 namespace sluice::testing {
@@ -31,7 +32,13 @@ class Polling : public ScriptedEndpoint, public ::testing::WithParamInterface<Ra
     const Tag tag = *std::exchange(queried_, std::nullopt);
     const PacketHeader offer{
         .kind = kOffer, .flags = kRendezvous, .tag = tag, .id = static_cast<std::uint32_t>(tag)};
-    note(feed(is_held(tag) ? offer : no_match(tag)));
+    if (listed) {
+      PacketHeader header = TagListing().header();
+      header.source = kPeer;
+      header.ack = kFirst;
+      endpoint.on_packet(header, std::as_bytes(std::span(*listed)));
+    }
+    note(feed(is_held(tag) ? offer : PacketHeader{.kind = kNoMatch}));
     ++answers;
     return true;
   }
@@ -50,7 +57,7 @@ class Polling : public ScriptedEndpoint, public ::testing::WithParamInterface<Ra
   }
 
   std::function<bool(Tag)> is_held = [](Tag tag) { return tag == kSought; };
-  std::function<PacketHeader(Tag)> no_match = [](Tag) { return PacketHeader{.kind = kNoMatch}; };
+  std::optional<std::vector<TagCount>> listed;  // all that the sender has
   int answers = 0;
 
  private:
@@ -67,25 +74,19 @@ TEST_P(Polling, AnswerOutlastsARound) {
 }
 
 TEST_P(Polling, UnusedTagsCostNoRoundTrips) {
-  no_match = [](Tag tag) {
-    const auto [least, greatest] =
-        tag < kSought ? std::pair(0, kSought - 1) : std::pair(kSought + 1, kPatterns);
-    return PacketHeader{.kind = kNoMatch,
-                        .id = static_cast<std::uint32_t>(tag - least),
-                        .amount = static_cast<std::uint64_t>(greatest - tag)};
-  };
+  listed = {{.tag = kSought, .count = 1}};
   EXPECT_TRUE(poll([&](Tag) { answer(); }));
-  EXPECT_EQ(answers, 3);
+  EXPECT_EQ(answers, 2);
 }
 
 TEST_P(Polling, AnUnusedTagIsQueriedAfterANewSend) {
-  no_match = [](Tag) { return PacketHeader{.kind = kNoMatch, .amount = kPatterns}; };
+  listed.emplace();
   probe(1);
   answer();
   EXPECT_FALSE(probe(kSought));
   EXPECT_FALSE(answer());
   notify();
-  no_match = [](Tag) { return PacketHeader{.kind = kNoMatch}; };
+  listed.reset();
   while (answer()) {
   }
   EXPECT_TRUE(probe(kSought));

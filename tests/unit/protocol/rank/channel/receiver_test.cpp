@@ -80,7 +80,8 @@ TEST_F(Receiving, NothingIsGrantedBeforeTheRecoveryHasEnded) {
 }
 
 TEST_F(Receiving, RepliesAreRefusedOnAnOpenChannel) {
-  for (const PacketKind kind : {kGrantEnd, kBacklogSize, kOffer, kNoMatch, kNewSend, kChunk}) {
+  for (const PacketKind kind :
+       {kGrantEnd, kBacklogSize, kOffer, kNoMatch, kNewSend, kChunk, kListing, kPreview}) {
     EXPECT_THROW(feed({.kind = kind, .id = 5}), ProtocolViolation);
   }
   EXPECT_THROW(feed(message(0, 0, kGranted)), ProtocolViolation);
@@ -88,7 +89,7 @@ TEST_F(Receiving, RepliesAreRefusedOnAnOpenChannel) {
 
 TEST_F(Receiving, RepliesAreRefusedBeforeTheirRequest) {
   overflow();
-  for (const PacketKind kind : {kGrantEnd, kOffer, kNoMatch}) {
+  for (const PacketKind kind : {kGrantEnd, kOffer, kNoMatch, kListing, kPreview}) {
     EXPECT_THROW(feed({.kind = kind, .id = 5}), ProtocolViolation);
   }
   EXPECT_THROW(feed(message(1, 1, kGranted)), ProtocolViolation);

@@ -1,6 +1,7 @@
 // Each packet that a channel's sender handles: expected, stale, duplicate and too early.
 #include <pthread.h>
 
+#include "protocol/rank/channel/listing.h"
 #include "scripted_endpoint.h"
 #include "side.h"
 
@@ -83,18 +84,34 @@ TEST_F(Sending, RejectHoldsTheChannelOnce) {
   EXPECT_EQ(pump(), Kinds{});
 }
 
-TEST_F(Sending, NoMatchNamesTheUnusedTagsAround) {
+TEST_F(Sending, AListingNamesTheUnusedTagsAround) {
   send_two_in_vain();
-  // The second backlog is long enough to get an index.
-  for (const int more : {1, 300}) {
+  const auto range_around = [&](ContextId context, Tag tag, std::uint32_t tags) {
+    const Kinds kinds = feed({.kind = kQuery, .context = context, .tag = tag, .id = tags});
+    EXPECT_EQ(kinds.back(), kNoMatch);
+    return listing_in(sent.at(kinds.size() - 2), {}).range;
+  };
+  for (const int more : {2, 300}) {
     for (int i = 0; i < more; ++i) send(100 + i);
-    ASSERT_EQ(feed({.kind = kQuery, .tag = 10}).back(), kNoMatch);
-    EXPECT_EQ(sent.back().id, 10 - 2);
-    EXPECT_EQ(sent.back().amount, 99 - 10);
-    ASSERT_EQ(feed({.kind = kQuery, .context = 2, .tag = 10}).back(), kNoMatch);
-    EXPECT_EQ(sent.back().id, 10);
-    EXPECT_EQ(sent.back().amount, std::numeric_limits<Tag>::max() - 10);
+    EXPECT_EQ(range_around(0, 10, 2), (KeyRange{{0, 1}, {0, 100}}));
+    EXPECT_EQ(range_around(2, 10, 1), (KeyRange{.least = {0, 100 + more - 1}}));
+    EXPECT_EQ(range_around(0, 10, 1000), KeyRange{});
   }
+}
+
+// The receiver may have completed its receive from the first offer, and said so to the program.
+TEST_F(Sending, ABufferIsNotReadForAPreviewThatMayOverlapAnOffer) {
+  send_two_in_vain();
+  const auto wish_for_any_tag = [&](std::uint8_t flags) {
+    const TagCount wish{.tag = kAnyTag, .count = 2};
+    endpoint.on_packet(
+        {.kind = kQuery, .flags = flags, .source = kPeer, .tag = 7, .ack = kFirst, .amount = kMiB},
+        std::as_bytes(std::span(&wish, 1)));
+    return pump();
+  };
+  ASSERT_EQ(feed({.kind = kQuery, .flags = kWithData, .tag = 1}), Kinds{kOffer});
+  EXPECT_EQ(wish_for_any_tag(kMayOverlap), (Kinds{kPreview, kNoMatch}));
+  EXPECT_EQ(wish_for_any_tag(0), (Kinds{kPreview, kPreview, kNoMatch}));
 }
 
 TEST_F(Sending, RejectOfAnAcknowledgedMessageIsRefused) {

@@ -36,6 +36,13 @@ class ProbedInABacklog : public ScriptedEndpoint {
 };
 
 TEST_F(ProbedInABacklog, TheReceiveGetsItEvenIfItsSenderCancelsThen) {
+  endpoint.start(receive);
+  another_sender_sends();  // which finds no receive, and no room
+  EXPECT_EQ(feed({.kind = kCancel, .id = kId}), (Kinds{kTake, kClearToSend, kCancelAck, kReject}));
+  EXPECT_EQ(receive.matched.source, kPeer);
+}
+
+TEST_F(ProbedInABacklog, TheReceiveGetsItEvenIfItsSenderCancelsDuringAGrant) {
   post(0);
   ASSERT_EQ(pump(), Kinds{kGrant});  // so the receive cannot take the offer at once
   endpoint.start(receive);
