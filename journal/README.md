@@ -15,6 +15,7 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | [protocol-fine-points](protocol-fine-points.md) | the policies of grants, queries, credit and the fence, in more detail than the manual gives |
 | [idle-channels](idle-channels.md) | what a rank keeps for thousands of peers that are silent |
 | [slots-and-rings](slots-and-rings.md) | the pool's allocator, and the size of the inboxes |
+| [asking-ahead](asking-ahead.md) | listings, previews and one cache of offers, so that no foreseeable order of receives pays a round trip for each message |
 | [matching-by-tag](matching-by-tag.md) | long queues index themselves |
 | [fetching-ahead](fetching-ahead.md) | grants for a collector that goes round its senders, or takes one tag after another |
 | [polling-many-patterns](polling-many-patterns.md) | probes over any number of patterns, in bounded memory |
@@ -80,6 +81,8 @@ and dropped in that time is gone. Where an entry names such a commit, the id onl
 | MPI | |
 |---|---|
 | [mpi-layer](mpi-layer.md) | errors as exceptions, handles, and the cost of a call |
+| [intake-against-open-mpi](intake-against-open-mpi.md) | whole steps beside Open MPI with a raised eager limit; a clock that had given it a head start |
+| [halos-in-many-forms](halos-in-many-forms.md) | one rank on each machine, and threads: what was won, and what stands in the way |
 | [one-poller](one-poller.md) | one waiting thread polls for all |
 | [foreseen-sums](foreseen-sums.md) | sums whose length is foreseen |
 | [context-ids](context-ids.md) | agreeing on a new communicator's context among threads |

@@ -492,14 +492,14 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [A list of hosts whose sizes change over 63 times is refused](mixed-hosts-over-63-changes-are-refused.md) |  | open |
 | [An agent can keep more than six reader threads](more-than-six-readers.md) |  | open |
 | [Asking for the name of a null handle ends the job](name-of-a-null-handle-ends-the-job.md) |  | open |
-| [After an overflow, each numbered result from any source costs a question to every sender](numbered-results-ask-every-sender.md) |  | open |
+| [After an overflow, each numbered result from any source costs a question to every sender](numbered-results-ask-every-sender.md) |  | fixed |
 | [Before Linux 5.7, an ordinary user's job uses only one card of a subnet](old-kernel-leaves-a-user-one-card.md) |  | open |
 | [Eleven names of Open MPI's headers are missing](open-mpi-names-are-missing.md) |  | open |
 | [Open MPI's own kinds of split fail](open-mpi-split-types-fail.md) |  | open |
 | [Output stays on a card that drops long packets, which ends the job](output-stays-on-a-card-without-long-packets.md) |  | open |
 | [After a restart, the report's page draws recoveries too early](page-misdates-recoveries-after-a-restart.md) |  | open |
 | [A path that dies just before a short fault ends the job](path-dies-just-before-a-short-fault.md) |  | open |
-| [Past a full pool, polling thousands of tags crawls](polling-thousands-of-tags-crawls.md) |  | open |
+| [Past a full pool, polling thousands of tags crawls](polling-thousands-of-tags-crawls.md) |  | fixed |
 | [A job cannot start on a network that is routed by source](rail-routed-by-source-is-not-reached.md) |  | open |
 | [A card that was removed and added again is never used](reloaded-card-never-returns.md) |  | open |
 | [A host that an added one has replaced never returns as a spare](replaced-host-never-returns.md) |  | open |
@@ -673,5 +673,12 @@ K1 to K132 number the ways in which that release was known to fail, and one numb
 | [An input that the job has open passes for its output if it is rewritten across a commit](slow-copy-over-an-open-input-passes-for-output.md) |  | open |
 | [An input that was removed and made again before the restore passed for touched](input-replaced-on-its-old-inode-is-resumed.md) |  | fixed |
 | [An output that was updated in place through a link had its rerun refused](linked-output-refuses-the-rerun.md) |  | fixed |
+| [If the grace ends while ranks copy their last commit, nothing is shared and nothing is said](grace-that-ends-in-the-copy-shares-nothing.md) |  | open |
+| [The rerun is refused if an output was written through a mapping, or closed by one rank](mapped-or-once-closed-output-refuses-the-rerun.md) |  | open |
+| [With room in the pool, each receive of a later result waited for a grant of its own](grants-one-by-one-beside-a-free-pool.md) |  | fixed |
+| [A listing that found no memory ended its sender](listing-without-memory-ends-the-sender.md) |  | fixed |
+| [Past a full pool, a receive or probe for each sender cost a round trip each](one-round-trip-for-each-sender.md) |  | fixed |
+| [A sender that had been read ahead waited 25 ms for each grant](passed-over-sender-waits-25-ms-for-each-grant.md) |  | fixed |
+| [Previews that found no memory ended the job](previews-without-memory-end-the-job.md) |  | fixed |
 
 The causes of K121 and K129 are inferred, and K120 and K123 have not been reproduced. From K103 on, the numbers are [tests that have failed now and then](../steady-tests.md), and failures that were seen once.

@@ -195,3 +195,11 @@ class OpenBugs(unittest.TestCase):
     @open_bug("stop-is-forgotten-by-a-keeper-that-was-away", SHOWS)
     def test_stop_is_forgotten_by_a_keeper_that_was_away(self):
         self.reproduce()
+
+    @open_bug("mapped-or-once-closed-output-refuses-the-rerun", SHOWS)
+    def test_mapped_or_once_closed_output_refuses_the_rerun(self):
+        self.reproduce()
+
+    @open_bug("grace-that-ends-in-the-copy-shares-nothing", SHOWS)
+    def test_grace_that_ends_in_the_copy_shares_nothing(self):
+        self.reproduce()
