@@ -4,8 +4,10 @@
 
 **How it shows.** A job with `--grace 5` is stopped while its shared folder stalls for 7 s. A rerun on other hosts went back from step 60 to 20. The local copies stay.
 
-**Cause.** `Checkpoints::spare_keeper_the_sharing` marks the commit before its copy and not after, so the keepers think that nothing is left to do.
+**Cause.** `Checkpoints::spare_keeper_the_sharing` marked the commit before its copy and not after, so the keepers thought that nothing was left to do.
 
-**Still open,** and no fix was tried. Marking it after the copy is the first thing to try.
+**Fixed for jobs with keepers.** The commit is marked once its copy has been made, or its failure told. The tester's script then resumed the last commit.
 
-**Test.** Its folder in `tests/reproductions`.
+**Still open** for a job without keepers, such as a plain one on one machine. Nobody is left to copy, and no fix was tried.
+
+**Test.** `so_is_one_whose_ranks_are_killed_while_they_copy` in `tests/launch/checkpoints/test_commits.py`, and the expected failure after it.

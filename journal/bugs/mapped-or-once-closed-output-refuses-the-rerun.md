@@ -4,8 +4,8 @@
 
 **How it shows.** An argument names a file that exists. The job maps it and closes the descriptor. Or its ranks read it and later write their parts, and one of them closes it. The unchanged rerun then fails, and names the `SLUICE_CHECKPOINT_RESUME` that resumes it.
 
-**Cause.** `InputWatch::find_outputs` looks for mappings only among open files. And one close after a write passes for an editor's, so it refutes every later claim.
+**Cause.** `InputWatch::find_outputs` looked for mappings only among open files. And one close after a write passes for an editor's, so it refutes every later claim.
 
-**Still open,** and no fix was tried. The first needs the mappings to be read for all files.
+**The first is fixed:** a file that a rank has mapped for writing is a suspect, open or not. **The second is still open,** and no fix was tried.
 
-**Test.** Its folder in `tests/reproductions`.
+**Test.** `and_after_its_writes_through_a_mapping_whose_descriptor_is_closed` in `test_inputs.py`, and its folder in `tests/reproductions` for the second.

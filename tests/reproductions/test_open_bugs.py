@@ -200,6 +200,9 @@ class OpenBugs(unittest.TestCase):
     def test_mapped_or_once_closed_output_refuses_the_rerun(self):
         self.reproduce()
 
-    @open_bug("grace-that-ends-in-the-copy-shares-nothing", SHOWS)
-    def test_grace_that_ends_in_the_copy_shares_nothing(self):
+    # These two are fixed, but have forms that no quicker test has.
+    def test_eviction_of_machine_0_uses_up_a_restart(self):
+        self.reproduce()
+
+    def test_spare_does_not_replace_an_absent_machine(self):
         self.reproduce()

@@ -325,14 +325,15 @@ void Checkpoints::share(const Ballot& result, bool is_last) {
   trouble_of([&] { sharing_->note_first_commit(job_.ledger); });  // its copy will tell
   const bool is_awaited = is_last || job_.shares_every_commit();
   if (!is_awaited && result.is_sharing != 0) return;
-  if (is_awaited) spare_keeper_the_sharing();
   if (sharing_->in_progress() != stamp) {
     finish_sharing();
-    if (sharing_->has(stamp)) return;
+    if (sharing_->has(stamp)) return spare_keeper_the_sharing();
     if (is_awaited || sharing_->is_turn_of(stamp)) sharing_->start(stamp);
   }
   if (!is_awaited) return;
-  if (const std::string trouble = sharing_->finish(); !trouble.empty()) {
+  const std::string trouble = sharing_->finish();
+  spare_keeper_the_sharing();
+  if (!trouble.empty()) {
     throw Refusal(fmt::format(
         "checkpoint {} is not in the shared folder, and will not outlast these machines: {}",
         stamp.number, trouble));
@@ -355,14 +356,15 @@ void Checkpoints::start_sharing_newest() {
   sharing_->start(newest);
 }
 
+// Only once the copy has been made, or its failure told: the grace may end in the middle of it.
 void Checkpoints::spare_keeper_the_sharing() const {
   if (job_.desk && job_.is_first_on_machine()) job_.desk->last_shared = job_.ledger.newest;
 }
 
 void Checkpoints::share_newest() {
-  spare_keeper_the_sharing();
   start_sharing_newest();
   finish_sharing();
+  spare_keeper_the_sharing();
 }
 
 // Freeing memory takes about as long as filling it, so a machine's ranks share that work.

@@ -54,12 +54,15 @@ std::vector<NamedFile> named_files(bool is_under_sluice_run, Duration patience) 
 }
 
 // A write through a mapping is no event.
-bool is_mapped_for_writing(const std::string& path) {
+std::set<std::string> files_mapped_for_writing() {
+  std::set<std::string> paths;
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
-    if (line.ends_with(" " + path) && line.find(" rw-s ") != std::string::npos) return true;
+    const std::size_t path_at = line.find('/');
+    if (path_at != std::string::npos && line.find(" rw-s ") < path_at)
+      paths.insert(line.substr(path_at));
   }
-  return false;
+  return paths;
 }
 
 bool was_read_first(const NamedFile& file) {
@@ -186,6 +189,7 @@ std::vector<InputWatch::Claim> InputWatch::find_outputs(Group group) {
   const std::set<std::uint64_t>& own_writes = at_start().own_writes.catch_up();
   std::map<std::string, int> open;
   trouble_of([&] { open = files_open_for_writing(); });
+  const std::set<std::string> mapped = files_mapped_for_writing();
   std::vector<NamedFile*> suspects;
   for (NamedFile& file : files_) {
     if (file.is_program) continue;
@@ -200,7 +204,8 @@ std::vector<InputWatch::Claim> InputWatch::find_outputs(Group group) {
     // Fortran opens even its inputs for both.
     if (mode != open.end() && mode->second == O_WRONLY) {
       claims.push_back({key, machine_, false});
-    } else if (mode != open.end() || (may_be_ours && !file.is_input)) {
+    } else if (mode != open.end() || mapped.contains(file.plain_path) ||
+               (may_be_ours && !file.is_input)) {
       suspects.push_back(&file);
     }
   }
@@ -208,8 +213,7 @@ std::vector<InputWatch::Claim> InputWatch::find_outputs(Group group) {
   for (const NamedFile* file : suspects) {
     const std::uint64_t key = key_of(file->input.name);
     if (std::ranges::count(changed, key) == 0) continue;
-    const bool is_proven = own_writes.contains(key) || (open.contains(file->plain_path) &&
-                                                        is_mapped_for_writing(file->plain_path));
+    const bool is_proven = own_writes.contains(key) || mapped.contains(file->plain_path);
     claims.push_back({key, machine_, !is_proven});
   }
   return claims;

@@ -43,7 +43,7 @@ struct Desk {
   std::array<char, 2048> shelf{};   // its path; valid unless the work is unfinished
   std::array<char, 2048> shared{};  // the job's shelf in that folder, if it has one
   bool marks_shared = false;        // as finished; one machine does
-  Stamp last_shared;                // the ranks have waited for its copy there, or still do
+  Stamp last_shared;                // the ranks have waited for its copy there
   bool has_strays = false;  // machines that have left the job may still have its checkpoints
   std::atomic<std::uint32_t> notes = 0;
   std::array<Ledger, 2> ledgers{};

@@ -17,6 +17,7 @@ import ssh_hosts
 from checkpoints.rig import SAVER, SaverTest
 from harness import wait_until
 from job_test import BUILD, SANITIZED, SLUICE, SOURCE
+from open_bug import open_bug
 
 COMMITTER = BUILD / "tests/committer"
 UNRECEIVED = "1 of the program's messages have been sent and not received"
@@ -288,6 +289,49 @@ class Stops(SaverTest):
             env=self.variables(shared="far", STEPS=last),
         )
         self.assert_finishes(rerun, [last], steps=last)
+
+    def check_ranks_that_are_killed_while_they_copy(self, *options):
+        """The shared folder's server stands still from before the stop until they are dead."""
+        self.need_bindfs()
+        script = (
+            "mkdir export nfs; bindfs -f export nfs & server=$!; "
+            "until mountpoint -q nfs; do sleep 0.05; done; "
+            '"$@" & echo $server $! > new; mv new pids; '
+            'wait $!; code=$?; kill -9 $server; exit $code'
+        )
+        run = self.start_command(
+            *("unshare", "-m", "sh", "-c", script, "sh"),
+            *(SLUICE, "run", "-n", 2, *options, "--grace", 12, SAVER),
+            env=self.variables(shared="nfs", UNTIL="never", EVERY=0, interval=600),
+        )
+        self.wait_for("running", 2)
+        wait_until((self.directory / "pids").exists, "the ids")
+        server, job = map(int, (self.directory / "pids").read_text().split())
+        ranks = list(self.ranks().values())
+        os.kill(job, signal.SIGUSR1)
+        wait_until(lambda: len(self.stored("*/*.manifest", "export")) == 2, "the first copy")
+        threads = os.listdir(f"/proc/{server}/task")
+        os.kill(server, signal.SIGSTOP)
+
+        def states(pids):
+            return {processes.status(each).get("State", "Z")[0] for each in pids}
+
+        try:
+            wait_until(lambda: states(threads) <= {"T", "Z"}, "the server's stop")
+            os.kill(job, signal.SIGTERM)
+            wait_until(lambda: states(ranks) == {"Z"}, "the end of the grace")
+        finally:
+            processes.send_signal([server], signal.SIGCONT)
+        self.assertEqual(run.code, 143, run.err)
+        pieces = self.stored("2-*/*.manifest", "export")
+        self.assertEqual(len(pieces), 2, f"the last commit is local: {run.err}")
+
+    def test_so_is_one_whose_ranks_are_killed_while_they_copy(self):
+        self.check_ranks_that_are_killed_while_they_copy("--local-nodes", 2, "--restarts", 1)
+
+    @open_bug("grace-that-ends-in-the-copy-shares-nothing", "the last commit is local")
+    def test_even_in_a_job_without_keepers(self):
+        self.check_ranks_that_are_killed_while_they_copy()
 
     def test_so_is_one_whose_ranks_use_up_the_grace(self):
         stubborn = LOADS_FOR_EVER[2].replace("touch", "trap '' TERM; touch")

@@ -394,6 +394,12 @@ class Files(ShellTest):
         self.leave(line, **job)
         self.assert_finishes(self.shell(line, **job), [3], ranks=2)
 
+    def test_and_after_its_writes_through_a_mapping_whose_descriptor_is_closed(self):
+        self.begin_anew()
+        job = {"name": "survey", "READS": "one start", "WRITES": "one mapped"}
+        self.leave(f"{RUN} ./saver one", **job)
+        self.assert_finishes(self.shell(f"{RUN} ./saver one", **job), [3], ranks=2)
+
     @open_bug("slow-copy-over-an-open-input-passes-for-output", "it has resumed")
     def test_nor_is_an_open_input_that_is_rewritten_across_a_commit(self):
         self.begin_anew()

@@ -12,7 +12,7 @@
 //   WRITES        "FILE WHEN": rank 0 rewrites it at the start, in each step, once after a commit,
 //   or at the end; or it
 //                 keeps it open as a log, or for reading and writing; or it only reads it, or locks
-//                 it and writes in place
+//                 it and writes in place, or writes through a mapping
 //   READS         "FILE WHEN": rank 0 reads it then, before any writing
 //   WAITS_FOR     a file, before the restore
 //   FAULT_<n>     "PHASE CALLS FIRST COUNT WIPES": in attempt n, so many MPI calls into that
@@ -220,6 +220,16 @@ void write_under_lock(const std::string& path) {
   if (++calls > 1) expect(pwrite(file, &calls, 2, 0) == 2, "write");
 }
 
+void write_through_mapping(const std::string& name) {
+  static char* const bytes = [&] {
+    const int file = open(name.c_str(), O_RDWR);
+    void* const mapping = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    expect(mapping != MAP_FAILED && close(file) == 0, "map");
+    return static_cast<char*>(mapping);
+  }();
+  ++*bytes;
+}
+
 void write_output(const std::string& now) {
   std::string file;
   std::string when;
@@ -234,6 +244,7 @@ void write_output(const std::string& now) {
     std::ofstream(file) << std::chrono::steady_clock::now().time_since_epoch().count();
   if (now == "start" && when == "read") std::ifstream(file).get();
   if (when == "locked") write_under_lock(file);
+  if (when == "mapped") write_through_mapping(file);
   if (now == "start" && when == "log") open(file.c_str(), O_WRONLY | O_APPEND);
   if (now == "start" && when == "both") open(file.c_str(), O_RDWR);
 }
