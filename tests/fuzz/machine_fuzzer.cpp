@@ -211,7 +211,7 @@ class MachineScript {
   }
 
   void send_record() {
-    constexpr int kKinds = static_cast<int>(RecordKind::kDetour) + 2;  // one is unknown
+    constexpr int kKinds = static_cast<int>(RecordKind::kEarlyDrainAck) + 2;  // one is unknown
     const NodeId peer = any_peer();
     const auto or_any = [&](NodeId usual) { return byte() < 192 ? usual : byte() % 5; };
     RecordHeader header{static_cast<RecordKind>(byte() % kKinds), 0, or_any(peer), or_any(self_)};

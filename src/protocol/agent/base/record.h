@@ -49,6 +49,8 @@ enum class RecordKind : std::uint32_t {
   kTally,
   // Between neighbours in the grid, for a link whose own path is dead.
   kDetour,
+  // Back along a link that has carried data, in a frame that leaves anyway.
+  kEarlyDrainAck,
 };
 
 struct RecordHeader {

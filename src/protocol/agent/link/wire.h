@@ -74,6 +74,8 @@ class LinkListener {
   // One or more whole records, back to back, exactly once and in the order of their appending.
   // They lie at any alignment, and only until this returns.
   virtual void on_records(NodeId peer, ConstBytes records, Time now) = 0;
+  // A frame is about to leave for that peer in any case, so a short record can ride along for free.
+  virtual void on_frame_leaving(NodeId /*peer*/) {}
   // The first time that the link is authenticated, and again after each rest.
   virtual void on_link_up(NodeId peer) = 0;
   // The peer has been silent, or has taken no data, past the limit. Reported once. The text follows
