@@ -151,6 +151,7 @@ class Recovery {
   std::uint64_t other_root_epochs_ended_ = 0;
   Latecomers latecomers_{0};  // only a root has any
 
+  Time noticed_at_{}, alerted_at_{};
   Time stopped_at_{};
   Time thorough_since_ = kNever;
   Time answered_at_{};     // since when it may blame its children for a wait, or kNever

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/mark.h"
+#include "base/trial.h"
 
 namespace sluice {
 namespace {
@@ -91,6 +92,12 @@ void RecoveryLog::add(RecoveryRecord record, std::optional<std::size_t> earlier_
   }
   if (record.decisions.size() == 2 && earlier_root) keep_only(*earlier_root, record.decisions);
   if (record.decisions.size() == 2) SLUICE_MARK("recovery: the log kept both roots' decisions");
+  if (TRIAL(TRACE)) {
+    const Fence all = union_of(record.decisions);
+    std::fprintf(stderr, "R|%s|%lu %.1f %.1f %.1f %.1f %zu %zu %d\n", trial::variant_of(count_).c_str(), count_,
+                 record.total().count() / 1e6, record.alert.count() / 1e6, record.drain.count() / 1e6,
+                 record.resume.count() / 1e6, all.machines.size(), all.links.size(), record.last_machine);
+  }
   times_.add(record.total());
   strict_times_.add(record.strict_total());
   // All recoveries that fence a machine which is cut off last until it is back, and so overlap.
