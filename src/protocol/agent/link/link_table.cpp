@@ -44,6 +44,8 @@ void LinkTable::advance(Time now) {
   }
 }
 
+void LinkTable::advance_one(NodeId peer, Time now) { touch(peer).advance(now); }
+
 void LinkTable::set_timer(Entry& entry, Time time) {
   auto node = timers_.extract(entry.timer);
   node.key() = time;

@@ -20,6 +20,7 @@ class LinkTable {
   void touch_all(FunctionRef<void(Link&)> change);
 
   void advance(Time now);
+  void advance_one(NodeId peer, Time now);
   bool has_touched() const { return !touched_.empty(); }
   Time next_timer() const { return timers_.empty() ? kNever : timers_.begin()->first; }
 
