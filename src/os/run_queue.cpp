@@ -57,14 +57,14 @@ class Words {
 
 thread_local Duration waited_for_locks{};
 
+}  // namespace
+
 std::optional<Duration> total_wait_of_this_thread() {
   const std::optional<std::uint64_t> nanoseconds =
       Words("/proc/thread-self/schedstat").number_at(1);
   if (!nanoseconds) return std::nullopt;
   return std::chrono::nanoseconds(*nanoseconds) + waited_for_locks;
 }
-
-}  // namespace
 
 bool has_runnable_thread(pid_t process) {
   std::error_code error;

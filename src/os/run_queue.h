@@ -6,6 +6,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <optional>
 
 #include "base/types.h"
 
@@ -26,6 +27,9 @@ bool is_first_thread_runnable(pid_t process, std::uint64_t birth);
 // For a system call that waits on a lock of the kernel's, whose holder may itself be waiting for a
 // processor. The kernel counts that as sleep.
 void count_as_wait_for_processor(Duration time);
+
+// For a processor, since the thread began.
+std::optional<Duration> total_wait_of_this_thread();
 
 // A thread that is preempted just as it goes to sleep is neither counted as waiting nor shown as
 // runnable. So a pause is put down to starvation if it has, or closely follows, a wait of seconds.

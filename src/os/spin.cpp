@@ -72,6 +72,7 @@ bool Spin::see(Time now) {
   const Time before = std::exchange(last_seen_, now);
   const bool is_gap = !has_given_up_ && now - kLostSlice >= before;
   if (!history_.preemptions_.was_preempted(now) || !is_gap) return false;
+  if (!history_.preemptions_.has_waited()) return false;
   history_.on_crowded_out(now);
   return true;
 }

@@ -48,7 +48,7 @@ void LooseBinding::reconsider(Time now, bool is_gap_in_spin) {
   // A spin neither computes nor sleeps, so there a preemption explains the gap.
   const std::int64_t lost = is_gap_in_spin ? std::int64_t{usage_.preemptions != earlier.preemptions}
                                            : usage_.slices_lost_since(earlier);
-  if (lost == 0) return;
+  if (lost == 0 || !run_queue_.has_waited()) return;
   crowded_until_ = now + kCrowdedFor;
   count_losses(lost, now);
 }

@@ -16,6 +16,7 @@
 #include "os/clock.h"
 #include "os/core_usage.h"
 #include "os/cpu_set.h"
+#include "os/preemption_watch.h"
 
 namespace sluice {
 
@@ -57,6 +58,7 @@ class LooseBinding {
   bool is_loose_ = false;
   Time last_seen_{};
   os::CoreUsage usage_;
+  os::RunQueueWatch run_queue_;
   Time crowded_until_{};
   Time first_loss_{};
   std::int64_t losses_ = 0;

@@ -4,9 +4,12 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
+#include <filesystem>
 #include <thread>
 
+#include "os/run_queue.h"
 #include "os/spin.h"
 #include "rank/loose_binding.h"
 #include "shm/segment.h"
@@ -16,7 +19,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-enum class Thief : std::uint8_t { kHypervisor, kThread };
+enum class Thief : std::uint8_t { kHypervisor, kHypervisorAndATick, kThread };
 
 struct Reaction {
   bool spins_less = false;
@@ -35,8 +38,36 @@ void be_preempted() {
   const std::jthread rival([](const std::stop_token& token) {
     while (!token.stop_requested()) os::pause_in_spin();
   });
-  while (preemptions() == before) os::pause_in_spin();
+  const Time began = os::now();
+  while (preemptions() < before + 4 || os::now() < began + 40ms) os::pause_in_spin();
 }
+
+// It inherits the caller's one core too, and takes it for microseconds, as an agent does.
+class Ticker {
+ public:
+  ~Ticker() {
+    thread_.request_stop();
+    wake();
+  }
+  void tick() {
+    wake();
+    while (is_due_.load()) sched_yield();
+  }
+
+ private:
+  void wake() {
+    is_due_.store(true);
+    is_due_.notify_one();
+  }
+
+  std::atomic<bool> is_due_ = false;
+  std::jthread thread_{[this](const std::stop_token& token) {
+    do {
+      is_due_.wait(false);
+      is_due_.store(false);
+    } while (!token.stop_requested());
+  }};
+};
 
 LooseBinding bind_loosely(const os::CpuSet& machine) {
   os::CpuSet own;
@@ -51,8 +82,13 @@ LooseBinding bind_loosely(const os::CpuSet& machine) {
 // Nothing if the host's other programs have spoilt the trial.
 std::optional<Reaction> try_five_gaps(Thief thief) {
   const os::CpuSet machine = os::CpuSet::allowed_to();
+  os::RunQueueLog run_queue;
+  run_queue.update(os::now());
+  const Time began = os::now();
   LooseBinding binding = bind_loosely(machine);
   const os::CpuSet own = os::CpuSet::allowed_to();
+  std::optional<Ticker> ticker;
+  if (thief == Thief::kHypervisorAndATick) ticker.emplace();
 
   const std::int64_t before = preemptions();
   os::WaitHistory history;
@@ -62,13 +98,15 @@ std::optional<Reaction> try_five_gaps(Thief thief) {
     os::Spin spin(history);
     spin.goes_on(now);
     if (thief == Thief::kThread) be_preempted();
+    if (ticker) ticker->tick();
     now += 5ms;
     binding.see(now);
     spin.goes_on(now);
   }
   const Reaction reaction{history.spin_limit(now) < os::WaitHistory::kLongSpin,
                           os::CpuSet::allowed_to() != own};
-  const bool is_spoilt = thief == Thief::kHypervisor && preemptions() != before;
+  const bool is_spoilt = ticker ? run_queue.waited_since(began) >= 500us
+                                : thief == Thief::kHypervisor && preemptions() != before;
   machine.confine_calling_thread();
   return is_spoilt ? std::nullopt : std::optional(reaction);
 }
@@ -83,6 +121,16 @@ TEST(LostTime, ARankKeepsItsCoreAndItsSpinWhenTheHypervisorStallsIt) {
   const Reaction reaction = reaction_to(Thief::kHypervisor);
   EXPECT_FALSE(reaction.spins_less);
   EXPECT_FALSE(reaction.has_left_its_core);
+}
+
+TEST(LostTime, ARankKeepsThemIfItsAgentTicksInEveryStall) {
+  if (!std::filesystem::exists("/proc/thread-self/schedstat")) GTEST_SKIP() << "no run queue";
+  std::optional<Reaction> reaction;
+  for (const Time end = os::now() + 3s; !reaction && os::now() < end;)
+    reaction = try_five_gaps(Thief::kHypervisorAndATick);
+  if (!reaction) GTEST_SKIP() << "this host is really crowded";
+  EXPECT_FALSE(reaction->spins_less);
+  EXPECT_FALSE(reaction->has_left_its_core);
 }
 
 TEST(LostTime, ARankGivesWayWhenAnotherThreadTakesItsCore) {
