@@ -103,6 +103,8 @@ Two rules keep the drain's claim true. A machine that has reported gives no earl
 And one counts only once its receiver has resumed as often as its sender. A relay that has resumed no longer tells of late packets, while the other root may still be judging that recovery.
 The study's patch lacked the second rule, and had passed 30,000 seeds. `drain.pml` now lets a second root decide late, and finds an assertion that fails without either rule. The simulator finds the lack of the first, though only after thousands of seeds.
 
+The first version checked a postponed count only at the resume, where a false one aborted the agent. The fuzzer found that, and it is now checked as it arrives.
+
 The tests are `early_acknowledgement_test.cpp`. `time_incast --distant` lets the model offer shortcuts.
 
 ## The finished code

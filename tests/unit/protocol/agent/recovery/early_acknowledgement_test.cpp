@@ -18,6 +18,17 @@ TEST(EarlyAcknowledgement, CountsOnlyOnceItsReceiverHasResumedAsOften) {
   }
 }
 
+TEST(EarlyAcknowledgement, IsCheckedAsItArrivesAndNotAtTheResume) {
+  FakeNetwork network;
+  Drain drain(2, 0, network.a->links);
+  drain.on_sent(1);
+  EXPECT_THROW(drain.on_early_acknowledgement(1, {.epochs_ended = 1, .records = 2}),
+               ProtocolViolation);
+  drain.on_early_acknowledgement(1, {.epochs_ended = 1, .records = 0});
+  drain.on_early_acknowledgement(1, {.epochs_ended = 0, .records = 1});
+  EXPECT_NO_THROW(drain.end());
+}
+
 TEST(EarlyAcknowledgement, IsNotGivenBetweenAReportAndTheResume) {
   FakeNetwork network;
   network.open_both(LinkWatch::kAlways);
