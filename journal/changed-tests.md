@@ -876,3 +876,11 @@ A dead path is now only delay, so tests that demanded an error for one have chan
 | HL1 | After a failed job under another launcher, the new `sluice-fuse` and `sluice-witness` get the 5 s to leave that its agent already had. After a success nothing may be left, as before | **As strict** for all that the release had, by the last tester |
 | SL2 | `ProbedInABacklog` has a third rank as its other sender, since a message to oneself now waits behind held senders | **As strict,** by the last tester. A message to oneself beside a probed receive is no longer tried there |
 | FL1 | `a_file_with_a_lease_is_waited_for` failed once under ASan. It gave up its leases in a SIGIO handler, which could enter itself while it closed the files. A thread for each file now does so. The files, the leases and the assertion are unchanged | **As strict,** by an independent reviewer, who only read. As before, a lease ends within 20 ms of the request, so a reader that retried briefly and then gave up would pass |
+| HB1 | `launch.system_library` took the banner that MPICH's `mpiexec` prints in some runs for the program's output, and so failed by chance. The harness leaves out just that banner, and one run now forces it | **As strict,** by an independent tester of checkpoints |
+| HB2 | The tests' Slurm has no munge, whose race failed 8 of 60 slowed launches. Packaging gives `mpiexec` an endless input. The tests in `salloc`'s shell and of a refused pipe wait for their condition | **As strict,** by the same, from reading |
+| HB3 | After an `mpiexec` that has failed, `LaunchTest.tearDown` gives the job's processes 5 s to end, since it exits before its proxy | **Looser by those 5 s,** and accepted by a tester of the launcher. A process that is left still fails it |
+| HB4 | `check_one_commit_serves_all_notices`, the test of a preemption and two tests that stop a rank wait for their condition. The first had been given a sleep, which its reviewer refused | **As strict,** by the tester of the launcher |
+| ST1 | The launch simulator checks a stop for each run, and no longer forgets it when a keeper is lost. It no longer counts a rerun whose keepers are all new. One `Regrouping` test's standings name a living keeper | **Stricter,** and as strict, by both testers |
+| AA1 | `Polling.*`, `Sending.NoMatchNamesTheUnusedTagsAround` and `ProbedInABacklog` follow the protocol of listings. A change to `Fairness.*` was refused by its reviewer, and undone | **As strict,** by the tester of the launcher. The new `any_order_test` changed its order of sends and its senders' room before its release, with no reason given |
+| OP1 | The timed reproduction of `each-message-wakes-every-thread` became a count of sleeps. Its reviewer asked for a limit near 2,000, which it has, and for the old check of processor time | **Looser in that:** it would miss threads that spin. That check can fail by chance, so it was left out. It passed by hand |
+| RP1 | The reproductions of fixed bugs have gone, for quicker tests. Two came back as plain tests outside CI, since a reviewer found forms in them that no other test has | **As strict,** with those two |
