@@ -256,3 +256,22 @@ The same shape ran on another 500 machines, at `813c03ff`. They were the calmest
 
 In turn with `960cbcf4`, the median steps were 344, 302 and 326 ms against its 310, 302 and 324, with equal digests. So two turns show no loss, and the first a tenth, which is within what runs of one build differ by.
 [The recoveries](early-acknowledgements.md#the-finished-code) took 59 ms. Of 26 cases of receives past a full pool, 24 took 0.24 to 0.69 s, and two still took 6 to 9 s.
+
+### On one host
+
+`960cbcf4` and `01d5fcc0` took eight turns each on an idle host of 32 cores, with `main_job --seconds 2`. These are the medians of the runs' median steps in ms, and their ranges.
+
+| | `960cbcf4` | `01d5fcc0` |
+|---|---|---|
+| the defaults, 32 ranks as 4 nodes | 0.79 (0.73 to 4.55) | 0.80 (0.73 to 1.57) |
+| **a flood there:** `--collectors 1 --busy-factor 1 --burst 332 --late-every 0` | **22.0** (18.8 to 24.2) | **25.2** (22.6 to 27.1) |
+| no late collector, 512 ranks as 64 nodes | 20.3 (19.1 to 24.2) | 20.7 (19.0 to 22.1) |
+| halos and a sum there | 14.0 (12.9 to 17.5) | 14.8 (13.4 to 15.7) |
+| the same with one rank on each of 16 nodes | 0.22 (0.17 to 0.24) | 0.23 (0.19 to 0.24) |
+| an overflow in each step, 512 ranks | 226 (216 to 236) | 229 (216 to 236) |
+
+**The flood is 14% slower than at the release.** The work on speed did not cause that: in six more turns of three runs, `ad55108e` took 25.3 ms and `01d5fcc0` 24.6.
+So it came with the fixes before, of which those against starving senders and for the send limit touch that path. It was not bisected.
+
+An earlier sitting was on a host whose hypervisor withheld a tenth to two fifths of the time. There the defaults fell into [the slow state](stolen-time.md) in 6 of the new build's 7 runs, and in 2 of the release's.
+The new build's runs had lost more time to the hypervisor, so this does not prove a difference, and it was not traced. In the sitting above, 2 of 16 runs of each build were slow.
